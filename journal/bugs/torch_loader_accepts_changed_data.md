@@ -1,4 +1,4 @@
-Status: open in part. Files that the dataset reads on demand, tables, most of a large mapped array, and in a recovery any mapped array, are not compared.
+Status: open in part, as a limit. The contents of files that the dataset reads on demand, most of a large mapped array, and in a recovery any mapped array, are not compared.
 
 # A `TorchLoader` resumed on rewritten data
 
@@ -6,11 +6,24 @@ Status: open in part. Files that the dataset reads on demand, tables, most of a 
 - **Symptom.** 100 records were skipped and 100 repeated, with exit code 0.
 - **Cause.** A resume compared only the variables that the job had changed.
 - **Fix.** The cursor keeps the initial digests of arrays, tensors and lists of plain records, and a 16 MiB sample of
-  read-only mapped arrays (`record_variables.py`). A variable that any process changes is a cache, and is dropped. Lists
-  of paths are left out, since they differ between machines.
+  read-only mapped arrays (`record_variables.py`). A variable that any process changes is a cache, and is dropped.
+  Every row of a table, a Hugging Face dataset and a list of paths is digested once in each process (`table_digests.py`). A column's
+  strings count without their common directory, which differs between machines. Hugging Face's `_fingerprint` could not serve: it
+  is random after a `map` whose function cannot be pickled. A stored job compares only what its cursor has.
 - **Why not all.** Stepmark does not know which files a dataset will open, and reading every record would run its side
   effects and take an epoch at each recovery.
 - **Test.** `tests/cluster/pytorch/test_loader_records.py`, whose case `file` is the expected failure. The script holds,
-  also with `--in-memory`.
+  also with `--in-memory`. `test_loader_tables.py` has the tables.
 - **Cost.** Each snapshot reads up to 16 MiB of mapped arrays; not timed. An array as long as the dataset that differs between
   processes, such as an uninitialized one that nothing has written yet, refuses a resume until it is listed in `process_local`.
+
+CPU seconds to open a loader of 1,000,000 rows, from one run of `journal/experiments/loader_tables.py` with each version, on a loaded
+machine and with the files in the page cache. The time of a snapshot is unchanged.
+
+| Table | 0.4.0 | With the comparison |
+|---|---|---|
+| List of paths and labels | 2.03 | 3.65 |
+| DataFrame of paths and labels | 0.02 | 0.59 |
+| DataFrame of 1 GB, 125 columns | 0.13 | 1.51 |
+| Mapped Hugging Face dataset, 1 GB of text | 0.01 | 0.89 |
+| Mapped Hugging Face dataset, 1 GB of tokens | 0.01 | 0.37 |

@@ -15,6 +15,10 @@ FindOrigin = Callable[[object], str | None]
 """Returns the initial key path of an object of the state that a restore refills, or else None."""
 
 
+class EndOfInput(Exception):
+    """fetch_batch has found, on every rank, that the previous batch was the last."""
+
+
 class FileListStore(Protocol):
     """The file lists that the control record fixes for a launch."""
 
@@ -90,7 +94,7 @@ class BatchSource(Protocol[BatchT]):
         """Seek to `step`. `cursor` is what get_cursor returned there, or None for a new job."""
 
     def fetch_batch(self) -> BatchT:
-        """Invalidate the previous batch and return the next one."""
+        """Invalidate the previous batch and return the next one, or raise EndOfInput."""
 
     def get_cursor(self) -> object:
         """Return the position after the last returned batch as plain data; None before start."""

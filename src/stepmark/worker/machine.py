@@ -142,6 +142,10 @@ class WorkerMachine:
     def observe_control(self, control: int) -> None:
         self._control = control
 
+    def begin_step(self) -> None:
+        """A collective of the input precedes the step's requests, so it replaces no barrier."""
+        self._control = None
+
     def end_step(self) -> Iterator[WorkerAction]:
         """Count the batch as applied, once the step has passed the replay check."""
         if self.phase is WorkerPhase.REFERENCE:
@@ -180,6 +184,16 @@ class WorkerMachine:
             yield self._open_attempt(self._permit, held=bool(control & HOLD), local=local)
             if not self._config.replay_check:
                 yield from self._end_reference()
+
+    def end_input(self) -> Iterator[WorkerAction]:
+        """No step follows decide_checkpoint. If its snapshot commits, that is the last one."""
+        self.step_count = self.step
+        if self.phase is WorkerPhase.REFERENCE:
+            yield from self._end_reference()
+        if self.pending and self.pending.step == self.step:
+            attempt = self.pending.attempt
+            yield WaitForDirective(lambda d: self.is_resolved(d) and d.open_attempt != attempt)
+            self._close_attempt()
 
     def commit_final_checkpoint(self) -> Iterator[WorkerAction]:
         """Snapshot the last boundary, again after each abort, until it has committed."""

@@ -185,6 +185,17 @@ class ReplayCheck:
             if not any(entry.state for entry in self._next_reference.steps):
                 send_reference(self._digest_state())
 
+    def end_input(self) -> None:
+        """No step follows, so the last snapshot's reference is complete, and may be empty."""
+        self._send_reference, reference = None, self._next_reference
+        if pending := self._session.machine.pending:
+            reference.steps = [entry for entry in reference.steps if entry.step >= pending.step]
+            self._report_reference(pending)
+
+    def _report_reference(self, pending: TakeSnapshot) -> None:
+        session, encoded = self._session, msgspec.msgpack.encode(self._next_reference)
+        session.link.send(ReferenceDigests(session.generation, pending.attempt, encoded))
+
     def _digest_state(self, version: int = DIGEST_VERSION) -> dict[str, int]:
         thread_count = self._session.config.copy_threads
         return self._state.compute_digests(thread_count, self._unverified_keys, version)
@@ -202,8 +213,7 @@ class ReplayCheck:
             if state_digests is not None:
                 size = 1 + len(state_digests) * session.assignment.world_size // MANIFEST_KEY_GROUPS
                 digests.state = StateDigest.combine_digests(state_digests, size)
-            encoded = msgspec.msgpack.encode(self._next_reference)
-            session.link.send(ReferenceDigests(session.generation, pending.attempt, encoded))
+            self._report_reference(pending)
 
         if any(entry.state for entry in steps):
             send_reference()

@@ -14,7 +14,7 @@ from stepmark.data.batch import Batch
 from stepmark.data.index.written_files import record_loop_boundary
 from stepmark.data.loader import Loader
 from stepmark.data.rules import describe_rules_version
-from stepmark.data.source import BatchSource, InputContext
+from stepmark.data.source import BatchSource, EndOfInput, InputContext
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.file_lists import FirstInput
 from stepmark.protocol.fingerprint import describe_differences
@@ -118,7 +118,14 @@ class StepLoop(Generic[BatchT]):
         is_first_step = True
         while not machine.is_at_end():
             session.timer.begin_step()
-            batch = self._source.fetch_batch()
+            try:
+                batch = self._source.fetch_batch()
+            except EndOfInput:
+                self._snapshots.end_step()
+                self._replay.end_input()
+                self._execute_actions(machine.end_input())
+                break
+            machine.begin_step()
             session.timer.end_input()
             machine.step_count = self._source.get_step_count()
             session.check_fence()

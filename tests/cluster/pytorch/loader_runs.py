@@ -21,7 +21,7 @@ SOURCE_ARGUMENTS = {"endless", "process_local"}
 
 
 class Run:
-    """One generation of a job, with new loader objects."""
+    """One generation of a job, with new loader objects. Another rank has max_batches batches."""
 
     def __init__(self, options, step=0, snapshot=None, state=None, max_batches=None, **context):
         arguments = {name: context.pop(name) for name in context.keys() & SOURCE_ARGUMENTS}
@@ -42,7 +42,10 @@ class Run:
         else:  # A release, which writes a fixture.
             self._capture_snapshot = partial(stepmark.state.capture_state, self.state)
             restore_snapshot = partial(stepmark.state.restore_state, self.state)
-        self.source.open(InputContext(0, 1, None, lambda own: [own], self.count_reads, **context))
+        peer_count = b"%d" % (max_batches or EPOCH_STEPS)
+        self.source.open(
+            InputContext(0, 2, None, lambda own: [own, peer_count], self.count_reads, **context)
+        )
         self.source.start(step, snapshot and restore_snapshot(snapshot, 1))
 
     def count_reads(self, label, done, total):

@@ -1,4 +1,4 @@
-"""A collator may hold a tokenizer that the loop calls too. A copy of the model is compared."""
+"""A collator may hold a tokenizer that the loop calls too. A copy of the model is refused."""
 
 import pytest
 
@@ -6,7 +6,7 @@ torch = pytest.importorskip("torch")
 tokenizers, transformers = map(pytest.importorskip, ("tokenizers", "transformers"))
 pytest.importorskip("torchdata")
 
-from stepmark.errors import MismatchError  # noqa: E402
+from stepmark.errors import MismatchError, UsageError  # noqa: E402
 from tests.cluster.pytorch.loader_runs import Run  # noqa: E402
 from tests.unit.state.helpers import check_job  # noqa: E402
 
@@ -68,11 +68,11 @@ class LabelingCollator(Collator):
         return [self.model.weight.item() if record >= 7 else record for record in records]
 
 
-def resume_with_model(collator_class, **run_options):
+def resume_with_model(collator_class, num_workers=1, **run_options):
     def create_run(*arguments):
         model = torch.nn.Linear(1, 1, bias=False).requires_grad_(False)
         collator = collator_class(model=model)
-        options = {"dataset": range(99), "collate_fn": collator, "num_workers": 1}
+        options = {"dataset": range(99), "collate_fn": collator, "num_workers": num_workers}
         model.weight.zero_()
         return Run(options, *arguments, state={"model": model}, **run_options), model
 
@@ -80,7 +80,7 @@ def resume_with_model(collator_class, **run_options):
 
 
 def test_model_that_a_loader_process_uses_is_named():
-    with pytest.raises(MismatchError, match=r"collate_fn\.model"):
+    with pytest.raises(UsageError, match=r"collate_fn\.model.*num_workers=0"):
         resume_with_model(LabelingCollator)
 
 
@@ -89,10 +89,26 @@ def test_collator_that_only_holds_the_model_resumes_once_declared():
     assert actual == expected
 
 
-@pytest.mark.xfail(raises=MismatchError, strict=True, reason="collator_holds_model")
-def test_collator_in_loader_processes_may_hold_the_model():
-    expected, actual = resume_with_model(Collator)
-    assert actual == expected
+def test_collator_that_uses_the_model_resumes_without_loader_processes():
+    expected, actual = resume_with_model(LabelingCollator, num_workers=0)
+    assert actual == expected and [records for records, _ in actual] == [[5, 5], [6, 6], [7, 7]]
+
+
+@pytest.mark.parametrize(
+    "select_value",
+    [
+        lambda state: state["model"],
+        lambda state: state["model"][0],
+        lambda state: [state["model"][0].weight],
+        lambda state: state,
+    ],
+)
+def test_collator_that_holds_the_model_is_named_at_the_launch(select_value):
+    state = {"model": torch.nn.Sequential(torch.nn.Linear(1, 1))}
+    collator = Collator(model=select_value(state), constant=torch.nn.Linear(1, 1))
+    options = {"dataset": range(99), "collate_fn": collator, "num_workers": 1}
+    with pytest.raises(UsageError, match=r"process_local=\['dataset.cache', 'collate_fn.model'\]"):
+        Run(options, state=state, process_local=["dataset.cache"])
 
 
 class ShiftingModel(transformers.T5ForConditionalGeneration):
@@ -129,5 +145,5 @@ def test_seq2seq_collator_in_loader_processes_may_hold_the_model():
     "arguments", [(ShiftingModel, False), (transformers.T5ForConditionalGeneration, True)]
 )
 def test_model_of_a_seq2seq_collator_is_named_if_other_code_can_read_it(arguments):
-    with pytest.raises(MismatchError, match=r"\.model"):
+    with pytest.raises(UsageError, match=r"\.model"):
         resume_with_seq2seq_collator(*arguments)

@@ -3,7 +3,7 @@
 import ctypes
 import random
 from collections import defaultdict
-from contextlib import closing
+from contextlib import closing, suppress
 from copy import deepcopy
 
 import pytest
@@ -16,7 +16,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler  # noqa: E402
 
 from stepmark import DataError, MismatchError  # noqa: E402
-from stepmark.data.source import InputContext  # noqa: E402
+from stepmark.data.source import EndOfInput, InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
 from stepmark.state.codec.generators import get_global_states, set_global_states  # noqa: E402
 
@@ -27,17 +27,21 @@ EPOCH_COUNT = 3
 def run_job(loader, start=None, end_step=None, run_step=lambda batch: None, **options):
     """Return each step's epoch and records, and the `start` of a resume after them."""
     step, cursor, generator_states = start or (0, None, get_global_states())
-    context = {name: options.pop(name) for name in options.keys() & {"is_input_changed"}}
+    context = {
+        name: options.pop(name)
+        for name in options.keys() & {"is_input_changed", "reference_batches"}
+    }
     with closing(TorchLoader(loader, EPOCH_COUNT, **options)) as source:
         source.open(InputContext(0, 1, None, lambda own: [own], lambda *_: None, **context))
         set_global_states(generator_states)
         source.start(step, cursor)
-        end_step, batches = end_step or source.get_step_count(), []
-        for _ in range(step, end_step):
-            batch = source.fetch_batch()
-            records = [] if batch.records is None else batch.records.tolist()
-            batches.append((batch.epoch, records, run_step(batch)))
-        return batches, (end_step, deepcopy(source.get_cursor()), get_global_states())
+        batches = []
+        with suppress(EndOfInput):
+            for _ in range(step, end_step or source.get_step_count()):
+                batch = source.fetch_batch()
+                records = [] if batch.records is None else batch.records.tolist()
+                batches.append((batch.epoch, records, run_step(batch)))
+        return batches, (step + len(batches), deepcopy(source.get_cursor()), get_global_states())
 
 
 def group_by_epoch(batches):
@@ -201,7 +205,8 @@ def test_epoch_may_be_shorter_than_the_first(num_workers):
         options = {"batch_sampler": BudgetSampler(), "num_workers": num_workers}
         return StatefulDataLoader(RECORDS, **options), lambda batch: None
 
-    batches = check_resumes(create_job, [18, 19, 22, 24, 29])
+    batches = check_resumes(create_job, [12, 17, 18, 19, 22])
+    assert len(batches) == 12 + 6 + 4
     assert list(map(sorted, group_by_epoch(batches))) == [RECORDS] * EPOCH_COUNT
 
 

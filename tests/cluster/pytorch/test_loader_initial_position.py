@@ -9,7 +9,7 @@ pytest.importorskip("torchdata")
 from torch.utils import data
 from torchdata.stateful_dataloader import StatefulDataLoader
 
-from stepmark import DataError
+from stepmark import UsageError
 from tests.cluster.pytorch.test_loader_epochs import RECORDS, group_by_epoch, run_job
 
 
@@ -43,23 +43,37 @@ def test_position_applies_only_to_the_first_epoch(
     assert group_by_epoch(batches) == [RECORDS[8:], RECORDS, RECORDS]
 
 
-@pytest.mark.xfail(strict=True, raises=DataError, reason="loaded_position_misapplied")
-def test_position_shortens_the_first_epoch_of_a_map_style_dataset():
-    batches, _ = run_job(load_position(StatefulDataLoader(RECORDS, 4)))
-    assert group_by_epoch(batches) == [RECORDS[8:], RECORDS, RECORDS]
+class EpochStream(Stream):
+    epoch = 3
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaded_position_misapplied")
-def test_position_applies_after_a_call_of_state_dict():
-    (loader := load_position(StatefulDataLoader(Stream(), 4))).state_dict()
-    assert group_by_epoch(run_job(loader, max_batches=6)[0])[0] == RECORDS[8:]
+def create_positioned_loader(kind):
+    (sampler := data.DistributedSampler(RECORDS, 1, 0)).set_epoch(3)
+    dataset = {"consumed": Stream(), "stream_epoch": EpochStream()}.get(kind, RECORDS)
+    options = {"sampler": sampler} if kind == "sampler_epoch" else {}
+    loader = load_position(StatefulDataLoader(dataset, 4, **options))
+    if kind == "consumed":
+        loader.state_dict()
+    return loader
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaded_position_misapplied")
-def test_position_keeps_the_epoch_of_the_sampler():
-    def create_loader():
-        (sampler := data.DistributedSampler(RECORDS, 1, 0)).set_epoch(3)
-        return load_position(StatefulDataLoader(RECORDS, 4, sampler=sampler))
+@pytest.mark.parametrize("kind", ["map_style", "sampler_epoch", "stream_epoch", "consumed"])
+def test_position_that_cannot_be_applied_is_refused(kind):
+    with pytest.raises(UsageError, match=r"loaded position.*`if batch.step < N: continue`"):
+        run_job(create_positioned_loader(kind), end_step=1, max_batches=6)
 
-    expected = next(iter(create_loader())).tolist()
-    assert group_by_epoch(run_job(create_loader(), end_step=1)[0]) == [expected]
+
+def test_omitted_steps_replace_a_loaded_position():
+    expected = [batch.tolist() for batch in create_positioned_loader("map_style")]
+    batches, _ = run_job(StatefulDataLoader(RECORDS, 4), None, 6, lambda batch: batch.step < 2)
+    assert [records for _, records, is_omitted in batches if not is_omitted] == expected
+
+
+def test_stored_job_keeps_its_loaded_position(monkeypatch):
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "2")
+    monkeypatch.setattr("stepmark.data.rules.applied_rules", {})
+    batches, _ = run_job(create_positioned_loader("map_style"), end_step=1)
+    assert group_by_epoch(batches) == [RECORDS[8:12]]

@@ -10,7 +10,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler  # noqa: E402
 
 from stepmark import DataError, UsageError  # noqa: E402
-from stepmark.data.source import InputContext  # noqa: E402
+from stepmark.data.source import EndOfInput, InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
 from tests.cluster.pytorch.resumable_index import ResumableIndex  # noqa: E402
 from tests.unit.state.helpers import capture_state, restore_state  # noqa: E402
@@ -54,7 +54,10 @@ def run_steps(kind, num_workers, peer_batch_count, start_step=0, snapshot=None):
     source.start(start_step, snapshot and restore_state({}, memoryview(snapshot), 1))
     steps, snapshots = [], []
     for _ in range(start_step, source.get_step_count()):
-        batch = source.fetch_batch()
+        try:
+            batch = source.fetch_batch()
+        except EndOfInput:
+            break
         records = [] if batch.records is None else batch.records.tolist()
         steps.append((batch.step, batch.epoch, records, torch.rand(()).item()))
         state = {}

@@ -14,6 +14,7 @@ from stepmark.data.batch import Batch
 from stepmark.data.digests import compute_batch_digest, compute_value_digest
 from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.errors import DataError
+from stepmark.integrations.torch.compat.endless_epochs import discard_batches
 from stepmark.integrations.torch.epoch_reader import END, LoaderEpochReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_components import (
@@ -27,16 +28,19 @@ from stepmark.integrations.torch.loader_cursor import (
     LoaderCursor,
     LoaderPosition,
     Report,
+    compute_first_step,
     compute_step,
+    count_epoch_steps,
     encode_cursor,
     locate_step,
+    record_epoch_end,
 )
 from stepmark.integrations.torch.loader_variables import Digests
 from stepmark.integrations.torch.process_seeds import draw_keys
 from stepmark.integrations.torch.variable_monitors import VariableMonitor
 from stepmark.state.codec.generators import get_global_states
 
-_NO_IDS = np.empty(0, np.int64)
+NO_IDS = np.empty(0, np.int64)
 
 
 def get_length(value: Any) -> int | None:
@@ -55,14 +59,18 @@ class LoaderBatchReader:
     """
 
     def __init__(
-        self, loader: Any, monitor: VariableMonitor, epoch_steps: int, is_endless: bool
+        self,
+        loader: Any,
+        monitor: VariableMonitor,
+        epoch_count: int,
+        epoch_steps: int,
+        is_endless: bool,
     ) -> None:
         self.loader = loader
         self.monitor = monitor
+        self._epoch_count = epoch_count
         seeds = [generator.initial_seed() for generator in list_generators(loader)]
-        self.cursor = LoaderCursor(
-            seeds, epoch_steps, discard_count=0, batch_size=loader.batch_size
-        )
+        self.cursor = LoaderCursor(seeds, epoch_steps, batch_size=loader.batch_size)
         self.cursor.order_seed = choose_order_seed(loader)
         self.cursor.record_digests = monitor.records.digests
         self.step = 0
@@ -93,6 +101,27 @@ class LoaderBatchReader:
         self._begin_epoch(position)
 
     def read_batch(self, report_progress: Callable[[int, int], None]) -> Batch:
+        """Read the batch of a step that is known to belong to the cursor's epoch."""
+        batch = self._read_in_epoch(report_progress, lambda _: True)
+        assert batch
+        return batch
+
+    def find_next_batch(
+        self, report_progress: Callable[[int, int], None], has_step: Callable[[bool], bool]
+    ) -> Batch | None:
+        """Return the next batch, or None if the remaining epochs have none.
+
+        Args:
+            has_step: Takes whether this rank has a batch, and returns whether any rank has one.
+        """
+        while self.step < compute_first_step(self.cursor, self._epoch_count):
+            if batch := self._read_in_epoch(report_progress, has_step):
+                return batch
+        return None
+
+    def _read_in_epoch(
+        self, report_progress: Callable[[int, int], None], has_step: Callable[[bool], bool]
+    ) -> Batch | None:
         cursor = self.cursor
         epoch, index = locate_step(cursor, self.step)
         if epoch != self._epoch:
@@ -106,17 +135,20 @@ class LoaderBatchReader:
         # A sampler or a curriculum may give this epoch another length than the first.
         if records is END and not may_end and index < (length := get_length(self.loader) or 0):
             raise DataError(f"the loader ended at step {self.step}, before its len() of {length}")
+        if not has_step(records is not END):
+            record_epoch_end(cursor, epoch, self.step)
+            return None
         is_last = index == cursor.epoch_steps - 1
         if is_last and self._is_iterable and records is not END:
             with suppress(Exception):  # A stream may reuse a buffer when it is read further.
                 records = copy.deepcopy(records)
-        batch = Batch(self.step, epoch, _NO_IDS, None if records is END else records)
+        batch = Batch(self.step, epoch, NO_IDS, None if records is END else records)
         digest = compute_batch_digest(batch)
         self._record_report(None if records is END else self._epoch_reader.process_digests)
         if records is not END:
             if is_last:
                 self.end_epoch(report_progress)
-                if compute_batch_digest(Batch(self.step, epoch, _NO_IDS, records)) != digest:
+                if compute_batch_digest(Batch(self.step, epoch, NO_IDS, records)) != digest:
                     raise DataError(
                         f"the loader changed the batch of step {self.step} when it ended, and "
                         "copy.deepcopy cannot copy that batch; yield a new object for each batch"
@@ -128,24 +160,30 @@ class LoaderBatchReader:
         self.step += 1
         return batch
 
+    def repeat_epoch_ends(self) -> bool:
+        """Repeat the reads that have found the end of an epoch before this step.
+
+        Return False if one of them gives a batch.
+        """
+        cursor, has_ended = self.cursor, True
+        for epoch in range(self._epoch or 0, len(cursor.epoch_ends)):
+            if compute_first_step(cursor, epoch + 1) != self.step:
+                break
+            if epoch != self._epoch:  # It has no step.
+                self._begin_epoch(LoaderPosition(epoch))
+            if count_epoch_steps(cursor, epoch) < cursor.epoch_steps:
+                has_ended &= self._epoch_reader.read_records(may_end=True) is END
+        return has_ended
+
     def end_epoch(self, report_progress: Callable[[int, int], None]) -> None:
         """Raise DataError if the epoch's steps have left batches of a finite loader unread."""
-        cursor = self.cursor
-        if self.is_endless and not (
-            cursor.discard_count and cursor.endless_epoch in (None, self._epoch)
-        ):
-            return
-        if self._epoch_reader.read_records(may_end=True) is END:
-            return
-        if not self.is_endless:
+        if self.is_endless:
+            discard_batches(self._epoch_reader, self.cursor, self._epoch, report_progress)
+        elif self._epoch_reader.read_records(may_end=True) is not END:
             raise DataError(
-                f"the loader has more than {cursor.epoch_steps} batches in one epoch; pass a "
+                f"the loader has more than {self.cursor.epoch_steps} batches in one epoch; pass a "
                 "larger max_batches to TorchLoader, or endless=True to end each epoch there"
             )
-        cursor.endless_epoch = self._epoch
-        for discarded_count in range(1, cursor.discard_count):
-            self._epoch_reader.read_records(may_end=False)
-            report_progress(discarded_count, cursor.discard_count)
 
     def compute_digests(self) -> Digests:
         self.save_loader_state()  # A snapshot calls state_dict first, which may change variables.

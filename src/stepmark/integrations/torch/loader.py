@@ -1,6 +1,7 @@
 """Lets a torchdata StatefulDataLoader take the place of stepmark.Loader."""
 
 from collections.abc import Callable, Collection
+from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -9,14 +10,17 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.data.arguments import check_integer, check_strings
 from stepmark.data.batch import Batch
-from stepmark.data.source import InputContext
+from stepmark.data.rules import get_rules_version
+from stepmark.data.source import EndOfInput, InputContext
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.batch_reader import LoaderBatchReader, get_length
+from stepmark.integrations.torch.compat.endless_epochs import RELEASED_DEFAULTS
+from stepmark.integrations.torch.compat.released_cursors import ReleasedCursorResume
+from stepmark.integrations.torch.epoch_length import EpochLength
 from stepmark.integrations.torch.loader_components import list_loop_generators
-from stepmark.integrations.torch.loader_cursor import RELEASED_DISCARD_COUNT, LoaderCursor
+from stepmark.integrations.torch.loader_cursor import LoaderCursor, compute_first_step
 from stepmark.integrations.torch.loader_resume import LoaderResume
 from stepmark.integrations.torch.prepared_loader import synchronize_seed, unwrap_loader
-from stepmark.integrations.torch.released_cursors import ReleasedCursorResume
 from stepmark.integrations.torch.variable_monitors import VariableMonitor
 
 
@@ -74,8 +78,14 @@ class TorchLoader:
         length = get_length(self._loader.dataset) or 0
         self._total_length = sum(map(int, context.all_gather(b"%d" % length)))
         monitor = VariableMonitor(self._loader, self._process_local, context.create_origin_finder)
+        if get_rules_version() >= 3:
+            monitor.check_process_copies()
+        monitor.digest_records(partial(context.report_progress, "digesting the dataset's rows"))
         monitor.report_expensive_variables()
-        self._reader = LoaderBatchReader(self._loader, monitor, self._epoch_steps, self._is_endless)
+        self._reader = LoaderBatchReader(
+            self._loader, monitor, self._epochs, self._epoch_steps, self._is_endless
+        )
+        self._epoch_length = EpochLength(self._reader, context)
 
     def get_fingerprint(self) -> dict[str, str]:
         return {
@@ -87,17 +97,18 @@ class TorchLoader:
         }
 
     def get_step_count(self) -> int:
-        step_offset = self._reader.cursor.step_offset if self._reader else 0
-        return step_offset + self._epochs * self._epoch_steps
+        if self._reader:
+            return compute_first_step(self._reader.cursor, self._epochs)
+        return self._epochs * self._epoch_steps
 
     def start(self, step: int, cursor: Any) -> None:
         if not cursor:
             return
-        reader = self._get_reader()
+        reader, cursor = self._get_reader(), RELEASED_DEFAULTS | cursor
         if step == 0:
             reader.cursor.seeds = cursor["seeds"]
             reader.cursor.order_seed = cursor.get("order_seed")
-            reader.cursor.discard_count = cursor.get("discard_count", RELEASED_DISCARD_COUNT)
+            reader.cursor.discard_count = cursor["discard_count"]
         elif "changes" in cursor:
             LoaderResume(
                 reader, step, msgspec.convert(cursor, LoaderCursor), self._context
@@ -118,7 +129,11 @@ class TorchLoader:
 
     def fetch_batch(self) -> Batch:
         self._invalidate_batch()
-        self._batch = self._get_reader().read_batch(self._report_excess_batches)
+        self._batch = self._get_reader().find_next_batch(
+            self._report_excess_batches, self._epoch_length.has_step
+        )
+        if self._batch is None:
+            raise EndOfInput
         return self._batch
 
     def get_cursor(self) -> object:

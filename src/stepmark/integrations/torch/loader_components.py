@@ -8,6 +8,7 @@ import torch
 from torch.utils.data import Dataset, IterableDataset, Sampler
 
 from stepmark.data.rules import apply_rule, get_rules_version
+from stepmark.errors import UsageError
 from stepmark.state.codec.instances import get_class_name, get_package
 
 _STANDARD_PACKAGES = ("torch", "torchdata", "builtins")
@@ -150,7 +151,13 @@ def can_seek(loader_state: Any) -> bool:
 
 
 def pop_loaded_position(loader: Any) -> dict[str, Any]:
-    """Remove and return a state_dict that the job has loaded, if it lies inside an epoch."""
+    """Remove and return a state_dict that the job has loaded, if it lies inside an epoch.
+
+    Raise UsageError unless it belongs to a stream that can continue from it in epoch 0.
+    """
+    iterator = loader._iterator if loader._initial_iter_for_state_dict else None
+    if iterator is not None and iterator._num_yielded and not iterator._finished:
+        _refuse_position("that a later call of state_dict has consumed")
     state: dict[str, Any] = loader.next_iter_state or {}
     if "_snapshot" in state:
         batch_count = state["_snapshot"]["_snapshot_step"] + state["_steps_since_snapshot"]
@@ -158,5 +165,18 @@ def pop_loaded_position(loader: Any) -> dict[str, Any]:
         batch_count = state.get("_num_yielded")
     if not batch_count or state.get("_iterator_finished"):
         return {}
+    if not isinstance(loader.dataset, IterableDataset):
+        _refuse_position("in a dataset that is not an IterableDataset")
+    elif hasattr(loader.dataset, "set_epoch") and getattr(loader.dataset, "epoch", None):
+        _refuse_position("in a stream whose epoch is not 0")
     loader.next_iter_state = None
     return state
+
+
+def _refuse_position(description: str) -> None:
+    if apply_rule(3, f"TorchLoader misapplies a loaded position {description}"):
+        raise UsageError(
+            f"TorchLoader cannot continue from a loaded position {description}. Remove the call "
+            "of loader.load_state_dict: a resume restores the position without it. To omit the "
+            "first N batches of epoch 0, begin the loop with `if batch.step < N: continue`"
+        )

@@ -1,10 +1,9 @@
 """What a checkpoint stores for a TorchLoader: where to start reading, and what must follow."""
 
+import bisect
 from typing import Any
 
 import msgspec
-
-RELEASED_DISCARD_COUNT = 256
 
 
 class LoaderPosition(msgspec.Struct, frozen=True, array_like=True):
@@ -40,7 +39,7 @@ class LoaderCursor(msgspec.Struct):
 
     Attributes:
         seeds: The initial seeds of the loader's and the samplers' generators.
-        epoch_steps: The steps in one epoch. With `step_offset`, they relate positions to steps.
+        epoch_steps: The steps in an epoch, unless `epoch_ends` has it.
         epoch_keys: The seeds of each epoch's global generators.
         origin: Where the recorded history begins: step 0, or the last unverifiable resume.
         epoch_start: The first position in the current epoch.
@@ -61,6 +60,8 @@ class LoaderCursor(msgspec.Struct):
         batch_size: That of the loader. None also in a cursor of a release up to 0.3.0.
         order_seed: The result of choose_order_seed. It replaces PyTorch's seed in `epoch_keys`.
         record_digests: Of the variables that hold records, and that no process has changed.
+        epoch_ends: For each epoch up to the last that had fewer than `epoch_steps` batches on every
+            rank, the number of steps from the first position to its end.
     """
 
     seeds: list[int]
@@ -77,11 +78,12 @@ class LoaderCursor(msgspec.Struct):
     hint: LoaderPosition = LoaderPosition()
     generator_states: list[bytes] = []
     endless_epoch: int | None = None
-    discard_count: int = RELEASED_DISCARD_COUNT
+    discard_count: int = 0
     step_offset: int = 0
     batch_size: int | None = None
     order_seed: int | None = None
     record_digests: dict[str, int] | None = None
+    epoch_ends: list[int] = []
 
 
 def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:
@@ -99,9 +101,29 @@ def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:
 
 
 def compute_step(cursor: LoaderCursor, position: LoaderPosition) -> int:
-    return cursor.step_offset + position.epoch * cursor.epoch_steps + position.index
+    listed_count = min(position.epoch, len(cursor.epoch_ends))
+    offset = cursor.step_offset + (cursor.epoch_ends[listed_count - 1] if listed_count else 0)
+    return offset + (position.epoch - listed_count) * cursor.epoch_steps + position.index
+
+
+def compute_first_step(cursor: LoaderCursor, epoch: int) -> int:
+    return compute_step(cursor, LoaderPosition(epoch))
+
+
+def count_epoch_steps(cursor: LoaderCursor, epoch: int) -> int:
+    return compute_first_step(cursor, epoch + 1) - compute_first_step(cursor, epoch)
 
 
 def locate_step(cursor: LoaderCursor, step: int) -> tuple[int, int]:
     """Return the epoch, and the index in it."""
-    return divmod(step - cursor.step_offset, cursor.epoch_steps)
+    epoch = bisect.bisect_right(cursor.epoch_ends, step - cursor.step_offset)
+    index = step - compute_first_step(cursor, epoch)
+    if epoch < len(cursor.epoch_ends):
+        return epoch, index
+    return epoch + index // cursor.epoch_steps, index % cursor.epoch_steps
+
+
+def record_epoch_end(cursor: LoaderCursor, epoch: int, step: int) -> None:
+    """Make `step` the first one after `epoch`. Copies of the cursor keep their list."""
+    steps = [compute_first_step(cursor, e + 1) for e in range(len(cursor.epoch_ends), epoch)]
+    cursor.epoch_ends = cursor.epoch_ends[:epoch] + [s - cursor.step_offset for s in (*steps, step)]

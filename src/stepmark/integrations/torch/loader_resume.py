@@ -17,13 +17,14 @@ from stepmark.data.batch import Batch
 from stepmark.data.digests import compute_batch_digest, compute_value_digest
 from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
-from stepmark.integrations.torch.batch_reader import LoaderBatchReader
+from stepmark.integrations.torch.batch_reader import NO_IDS, LoaderBatchReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_components import can_seek, list_loop_generators
 from stepmark.integrations.torch.loader_cursor import (
     LoaderCursor,
     LoaderPosition,
     compute_step,
+    count_epoch_steps,
     locate_step,
 )
 from stepmark.integrations.torch.loader_variables import ITERATOR_NAME, Digests, is_declared
@@ -116,7 +117,8 @@ class LoaderResume:
         if not is_resized and saved.epoch_steps == current.epoch_steps:
             return LoaderPosition(epoch, index)
         # A higher max_batches extends the last epoch of an endless loader.
-        is_finished = index == saved.epoch_steps and not self._reader.is_endless
+        is_extensible = self._reader.is_endless and index == saved.epoch_steps
+        is_finished = index == count_epoch_steps(saved, epoch) and not is_extensible
         if size and is_resized:  # This skips no record, and repeats less than one batch.
             index = index * int(saved_size) // size
         if is_finished or index >= current.epoch_steps:
@@ -164,14 +166,20 @@ class LoaderResume:
         return f". These variables of the loader had changed: {join_names(names)}" if names else ""
 
     def _try_attempt(self, attempt: Attempt, report_progress: ReportProgress) -> str:
-        with closing(self._reader) as reader:
+        with closing(self._reader):
             if failure := self._run_attempt(attempt, report_progress):
                 return failure
             # Later reference batches may depend on what the steps draw or change.
             for expected in self._context.reference_batches[:1]:
-                if self._compute_digest(reader.read_batch(report_progress)) != expected:
+                if not self._is_next_batch(expected, report_progress):
                     return f"the batch of step {self._step} has other records"
             return ""
+
+    def _is_next_batch(self, expected_digest: int, report_progress: ReportProgress) -> bool:
+        """A trial cannot ask the other ranks. The digest tells whether this one had records."""
+        is_padding = expected_digest == self._compute_digest(Batch(self._step, 0, NO_IDS, None))
+        batch = self._reader.find_next_batch(report_progress, lambda own: own or is_padding)
+        return batch is None or self._compute_digest(batch) == expected_digest
 
     def _run_attempt(self, attempt: Attempt, report_progress: ReportProgress) -> str:
         """Read from the position to the checkpoint's step. Return the first difference, if any."""
@@ -184,6 +192,7 @@ class LoaderResume:
             reader.monitor.seek_step = max(reader.monitor.seek_step, first_step)
             if attempt.position.index == saved.epoch_steps:
                 reader.end_epoch(report_progress)
+            reader.repeat_epoch_ends()
             for step in range(first_step, self._step):
                 report_progress(step - first_step, self._step - first_step)
                 expected, generator_states = self._saved.samples.get(step, (None, {}))
@@ -196,6 +205,8 @@ class LoaderResume:
                     checksum = compute_value_digest((checksum, digest))
                 if step in process_digests:
                     process_digests[step] = reader.process_digests or {}
+                if not reader.repeat_epoch_ends() and attempt.compares_batches:
+                    return f"the epoch that ended with step {step} has further batches"
         if attempt.compares_batches and checksum != saved.checksum:
             return f"a batch of steps {first_step} to {self._step - 1} has other records"
         if not attempt.compares_variables:

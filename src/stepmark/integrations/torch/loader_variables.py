@@ -110,7 +110,7 @@ class LoaderVariableReader:
         self.digest_seconds: dict[str, float] = {}
         self.uncompared_names: set[str] = set()
         self._find_origin = find_origin
-        self._process_local = process_local
+        self.process_local = process_local
         self._is_job_module = functools.cache(is_job_module)
         self._get_reader: Callable[[Any, bool], Any] = functools.cache(self._choose_reader)
         self._digester = Digester(self._is_job_module)
@@ -168,7 +168,7 @@ class LoaderVariableReader:
             self.objects.append(value)
         elif type(value) is tuple:  # Such as the tensors of a TensorDataset.
             self.objects += filter(_is_mutable, value)
-        if not is_declared(name, self._process_local):
+        if not is_declared(name, self.process_local):
             queue = self._scopes if is_scope else self._leaves
             queue.append(_Variable(name, value, self._current.is_seekable))
             if name.endswith("._tokenizer") and is_tokenizer_backend(value):

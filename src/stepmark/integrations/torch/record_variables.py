@@ -13,7 +13,10 @@ import numpy as np
 import torch
 
 from stepmark.data.array_samples import compute_sample_digest
-from stepmark.integrations.torch.loader_variables import Digests, LoaderVariableReader
+from stepmark.encoding import is_library_instance
+from stepmark.integrations.torch.loader_variables import Digests, LoaderVariableReader, is_declared
+from stepmark.integrations.torch.table_digests import compute_table_digest, is_path, is_table
+from stepmark.integrations.torch.trial_process import ReportProgress
 
 MAX_MAPPED_BYTES = 16 * 2**20
 """What each snapshot reads of all read-only arrays, which may be files of any size."""
@@ -25,7 +28,7 @@ _NUMERIC_TYPES = (type(None), bool, int, float, bytes, np.number, np.bool_)
 class RecordVariables:
     """Covers the dataset's attributes, and the globals of the job's file that the loader names."""
 
-    def __init__(self, reader: LoaderVariableReader) -> None:
+    def __init__(self, reader: LoaderVariableReader, report_progress: ReportProgress) -> None:
         @functools.cache
         def count_records(owner_name: str) -> int:
             """Of the dataset that has the variable. A smaller constant may be a random sample."""
@@ -35,11 +38,15 @@ class RecordVariables:
                     return len(cast(Sized, owner))
             return 0 if owner_name == "dataset" else count_records("dataset")
 
-        values = {
+        variables = {
             name: value
             for name, value in reader.values.items()
-            if (name.startswith("dataset.") or "." not in name)
-            and _holds_records(value, functools.partial(count_records, name.rpartition(".")[0]))
+            if name.startswith("dataset.") or "." not in name
+        }
+        values = {
+            name: value
+            for name, value in variables.items()
+            if _holds_records(value, functools.partial(count_records, name.rpartition(".")[0]))
         }
         # The reader's digest omits the content of a mapped file.
         self.mapped = {
@@ -48,6 +55,12 @@ class RecordVariables:
             if isinstance(value, np.ndarray) and not (value.flags.writeable or value.flags.owndata)
         }
         self.digests = {name: reader.digests[name] for name in values} | self._sample_mappings()
+        table_digests: dict[int, int] = {}  # By id: the splits of a dataset share one table.
+        for name, table in _find_tables(variables).items():
+            if name not in values and not is_declared(name, reader.process_local):
+                if id(table) not in table_digests:
+                    table_digests[id(table)] = compute_table_digest(table, report_progress)
+                self.digests[name] = table_digests[id(table)]
 
     def list_changed_mappings(self) -> list[str]:
         """The loop may write to a file that the dataset maps."""
@@ -56,6 +69,17 @@ class RecordVariables:
     def _sample_mappings(self) -> Digests:
         max_bytes = MAX_MAPPED_BYTES // max(len(self.mapped), 1)
         return {name: compute_sample_digest(v, max_bytes) for name, v in self.mapped.items()}
+
+
+def _find_tables(variables: dict[str, Any]) -> dict[str, Any]:
+    """A Hugging Face dataset has two: its rows, and the indices of a selection or a shuffle."""
+    datasets = {n: v for n, v in variables.items() if is_library_instance(v, "datasets", "Dataset")}
+    tables = {n: v for n, v in variables.items() if is_table(v) and not is_declared(n, datasets)}
+    for name, dataset in datasets.items():
+        for field in ("_data", "_indices"):
+            if (wrapper := getattr(dataset, field)) is not None:
+                tables[f"{name}.{field}"] = wrapper.table
+    return tables
 
 
 def _holds_records(value: Any, count_records: Callable[[], int]) -> bool:
@@ -82,10 +106,10 @@ def _is_array(value: Any) -> bool:
 
 
 def _is_record(value: Any, depth: int) -> bool:
-    """A path or a URL is none, because the same data may be elsewhere on another machine."""
+    """One with a path is left to compute_table_digest."""
     if type(value) in (list, tuple, dict):
         items = value.values() if type(value) is dict else value
         return depth > 0 and all(_is_record(item, depth - 1) for item in items)
     if type(value) is str:
-        return "/" not in value or (" " in value and not value.startswith("/"))
+        return not is_path(value)
     return isinstance(value, _NUMERIC_TYPES) or _is_array(value)

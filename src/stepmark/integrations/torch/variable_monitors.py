@@ -6,10 +6,12 @@ import time
 from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
+from torch.nn import Module, Parameter
 from torch.utils.data import IterableDataset, get_worker_info
 
 from stepmark.data.digests import compute_value_digest
 from stepmark.data.source import FindOrigin
+from stepmark.errors import UsageError
 from stepmark.integrations.torch.loader_components import list_generators
 from stepmark.integrations.torch.loader_cursor import Changes, LoaderPosition
 from stepmark.integrations.torch.loader_variables import (
@@ -21,6 +23,7 @@ from stepmark.integrations.torch.loader_variables import (
 )
 from stepmark.integrations.torch.process_seeds import BatchSeeder
 from stepmark.integrations.torch.record_variables import RecordVariables
+from stepmark.protocol.text import join_names
 from stepmark.state.codec.generators import get_global_states
 
 logger = logging.getLogger(__name__)
@@ -54,7 +57,7 @@ class VariableMonitor:
         self._create_origin_finder = create_origin_finder
         reader = self.read_variables()
         self.initial_digests = reader.digests
-        self.records = RecordVariables(reader)
+        self._initial_reader = reader
         self._digest_seconds = reader.digest_seconds
         self._state_objects = reader.state_objects
         self._uncompared_names = reader.uncompared_names
@@ -70,6 +73,27 @@ class VariableMonitor:
         reader.read_variables(roots, self.seek_step)
         self.objects = [loader, *self._generators, *reader.objects]
         return reader
+
+    def digest_records(self, report_progress: Callable[[int, int], None]) -> None:
+        """Set `records`. Call it once, before the restore: it reads every row of each table."""
+        self.records = RecordVariables(self._initial_reader, report_progress)
+        del self._initial_reader
+
+    def check_process_copies(self) -> None:
+        """Refuse a module of the state of which a loader process would have an outdated copy."""
+        loader = self._loader
+        if not (loader.num_workers and self._state_objects and self._create_origin_finder):
+            return
+        finder = _ModuleFinder(self.process_local, self._create_origin_finder())
+        finder.read_variables({"dataset": loader.dataset, "collate_fn": loader.collate_fn}, 0)
+        if names := sorted(finder.holder_names):
+            raise UsageError(
+                f"TorchLoader cannot resume, because {join_names(names)} holds a module of "
+                "`state`: a loader process copies its weights when an epoch begins, and no "
+                "checkpoint has that copy. If the loader uses the weights, pass num_workers=0. If "
+                "it never does, list the variable: "
+                f"TorchLoader(..., process_local={[*self.process_local, *names]!r})"
+            )
 
     def report_expensive_variables(self) -> None:
         for name, seconds in self._digest_seconds.items():
@@ -112,6 +136,28 @@ class VariableMonitor:
         names = [name.removesuffix(SHARED_VALUE_SUFFIX) for name in names]
         ignored_names = [*self.process_local, *self._uncompared_names]
         return [name for name in names if not is_declared(name, ignored_names)]
+
+
+class _ModuleFinder(LoaderVariableReader):
+    """Names the variables that hold a module of the state, or one of its parameters."""
+
+    def __init__(self, process_local: Collection[str], find_origin: FindOrigin) -> None:
+        super().__init__(process_local)
+        self.holder_names: set[str] = set()
+        self._find_state_origin = find_origin
+
+    def _has_weights(self, value: Any) -> bool:
+        is_candidate = issubclass(type(value), Module | Parameter)
+        return is_candidate and self._find_state_origin(value) is not None
+
+    def _is_scope(self, value: Any, includes_records: bool) -> bool:
+        return not self._has_weights(value) and super()._is_scope(value, includes_records)
+
+    def _identify_object(self, value: Any) -> object:
+        if not self._has_weights(value):
+            return super()._identify_object(value)
+        self.holder_names.add(self._current.name)
+        return self._current.name
 
 
 def list_changed_names(before: Digests, after: Digests) -> list[str]:

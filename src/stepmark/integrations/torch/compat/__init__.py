@@ -1,0 +1,1 @@
+"""Resumes a TorchLoader from the cursors that earlier releases stored."""
