@@ -1,5 +1,3 @@
-Status: open.
-
 # A restored position shortens the next validation pass
 
 **Found by** the client tester, a model. A `StatefulDataLoader` is in `state`, its `<position>` is listed, and a step
@@ -7,7 +5,12 @@ leaves a pass before its end. The next pass begins at the first batch, but after
 
 **Cause.** The restore calls `load_state_dict`, which torchdata applies to the next iterator.
 
-**Why it is open.** A job that keeps one iterator across steps creates it again after a resume, and needs that position
+**Why the position is kept.** A job that keeps one iterator across steps creates it again after a resume, and needs that position
 (`test_declared_loader_resumes_from_its_state_dict`). Both jobs have the same `state_dict`, and both call `iter(loader)`.
 
-**Test.** `test_pass_after_an_incomplete_pass_begins_at_the_first_batch` in `tests/unit/state/test_library_loaders.py`.
+**Fix.** A snapshot that finds the loader inside a pass names `state/loader<partial pass>`. So does each snapshot of another
+library's loader, which does not show whether its pass has ended.
+
+**Test.** `test_incomplete_pass_is_named` in `tests/unit/state/test_library_loaders.py`.
+
+**Cost.** The job that keeps one iterator must list that name too.

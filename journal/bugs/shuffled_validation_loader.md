@@ -1,5 +1,3 @@
-Status: open
-
 # A shuffled validation loader begins with its first order after a resume
 
 - **Found by** a tester of the upgrade, a model, with Accelerate. The fixer of the inputs, a model, found it in new jobs too,
@@ -9,5 +7,10 @@ Status: open
 - **Attempt.** A snapshot stored those that the loop had changed. A tester of that fix, a model, showed that a job which
   positions such a loader itself, with `islice`, was then advanced twice, and finished with wrong output. That job is exact
   in 0.3.0 and follows the meaning of `process_local`, and a snapshot cannot tell it from the other. The fix was undone.
-- **Test.** `test_shuffled_loader_has_the_orders_of_an_uninterrupted_run` in `tests/unit/state/test_validation_loaders.py`,
-  which is expected to fail, and `test_job_can_position_a_seeded_loader_itself`, which the attempt failed.
+- **Fix.** The first snapshot names `loader<order>` if a listed loader, its samplers or its dataset have a `generator` outside
+  `state`, or if Accelerate calls their `set_epoch`. A resume makes the same check before its first step. A prototype compared the
+  generators' states instead, which names the loader only after its first pass, possibly hours later.
+- **Left.** A loader that a step creates and keeps, and a job's own sampler with another kind of generator, are covered by the
+  listed variable and not named.
+- **Test.** `test_shuffled_loader_is_named_before_its_first_pass` in `tests/unit/state/test_validation_loaders.py`.
+- **Cost.** A job that positions the loader itself, or whose results ignore the order, must list the name.

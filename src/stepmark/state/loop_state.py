@@ -19,6 +19,7 @@ from stepmark.state.library_settings import LibrarySettings, Settings
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.format import Structure, get_version
+from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.named_code import NamedCodeFinder
 from stepmark.state.snapshot.origins import Origins, Target, name_code
 from stepmark.state.snapshot.paths import index_paths
@@ -31,7 +32,12 @@ from stepmark.state.torch.callables import (
     list_callables,
     list_unverified_paths,
 )
-from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
+from stepmark.state.torch.data_loaders import (
+    find_loaders,
+    list_started_loaders,
+    list_unsaved_names,
+    start_loaders,
+)
 from stepmark.state.torch.gradient_flags import GradientFlags
 from stepmark.state.torch.optimizer_layouts import OptimizerLayouts
 from stepmark.state.torch.schedulers import LambdaSchedules
@@ -120,7 +126,7 @@ class LoopState:
         self._placeholders: dict[str, Any] = {}
         self._list_verified_objects = list_verified_objects
         self._loaders: dict[str, Any] = {}
-        self._started_loaders: list[str] = []
+        self._started_loaders: list[str] | None = None
         self._reported_names: set[str] = set()
         self._placeholder_indexes: set[int] = set()
         self._initial_callables: dict[str, str] | None = None
@@ -212,6 +218,7 @@ class LoopState:
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)
         self._check.compare_variables(graph)
+        self._check.changed_names.update(self._list_loader_names(graph))
         structure.derived_digests = self._check.derived_digests
         structure.block_users = self._block_users.find_users(graph)
         structure.mapped_writes = dict(self._check.mapped_files.writes)
@@ -274,6 +281,12 @@ class LoopState:
         """Name the variables that may have had other values when a repeated step first ran."""
         return list(self.declarations.names)
 
+    def _list_loader_names(self, graph: Graph) -> Iterator[str]:
+        names = list_unsaved_names(
+            self._loaders, graph, self._origins, self._list_verified_objects()
+        )
+        return itertools.filterfalse(self.declarations.covers_name, names)
+
     def _match_variables(self, structure: Structure) -> None:
         origins = self._origins
         import_submodules(structure.nodes, self._check.job_code.values())
@@ -317,8 +330,10 @@ class LoopState:
         declared = [(v.name, v.value) for v in variables if self.declarations.covers_name(v.name)]
         if declared:
             self._loaders = find_loaders(declared, [self._state, *self._list_verified_objects()])
-            start_loaders(self._loaders, self._started_loaders)
+            start_loaders(self._loaders, self._started_loaders or ())
         graph = self._read_state().graph
+        if self._started_loaders is not None:  # The snapshot's program may have listed them.
+            self.lost_names = sorted({*self.lost_names, *self._list_loader_names(graph)})
         self._settings = LibrarySettings(self._saved_settings)
         if self._saved_digests is not None and self._saved_check is not self._check:
             self._saved_check.start_loop(graph, iterator)

@@ -5,10 +5,17 @@ import random
 import pytest
 
 from stepmark.state.variables.declarations import describe_remedy
-from tests.unit.state.helpers import check_job, create_loop_state, list_lost_names, write_snapshot
+from tests.unit.state.helpers import (
+    LocalWorker,
+    check_job,
+    create_loop_state,
+    list_lost_names,
+    write_snapshot,
+)
 
 StatefulDataLoader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
 NAME = "state/loader<position>"
+PASS_NAME = "state/loader<partial pass>"
 
 
 class NoisyDataset:
@@ -46,11 +53,11 @@ def test_shuffle_buffer_of_a_stream_is_named():
         dataset = pytest.importorskip("datasets").Dataset.from_dict({"id": range(100)})
         return dataset.to_iterable_dataset().shuffle(seed=0, buffer_size=10)
 
-    assert list_lost_names(read_batches, create_stream) == [NAME]
+    assert list_lost_names(read_batches, create_stream) == [PASS_NAME, NAME]
 
 
 def test_declared_loader_resumes_from_its_state_dict():
-    check_job(read_batches, lambda: StatefulDataLoader(range(100), batch_size=2), [NAME])
+    check_job(read_batches, lambda: StatefulDataLoader(range(100), batch_size=2), [NAME, PASS_NAME])
 
 
 def test_loader_that_supplies_the_batches_needs_no_declaration():
@@ -61,12 +68,23 @@ def test_loader_that_supplies_the_batches_needs_no_declaration():
     assert loop_state.changed_names == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaded_position_shortens_validation")
-def test_pass_after_an_incomplete_pass_begins_at_the_first_batch():
+def test_incomplete_pass_is_named():
     def validate(worker):
         state = {"loader": StatefulDataLoader(range(8), batch_size=2), "batches": []}
         for _ in worker.steps(state, process_local=[NAME]):
             state["batches"].append(next(iter(state["loader"])).tolist())
+
+    assert list_lost_names(validate, kill_step=1) == [PASS_NAME]
+    assert "out of `state`" in describe_remedy([PASS_NAME])
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_complete_pass_and_pass_of_a_listed_loader_begin_at_the_first_batch(is_saved):
+    def validate(worker):
+        loader = StatefulDataLoader(range(8), batch_size=2)
+        state = {"loader": loader if is_saved else None, "batches": []}
+        for _ in worker.steps(state, process_local=[NAME if is_saved else "loader"]):
+            state["batches"].append(next(iter(list(loader) if is_saved else loader)).tolist())
         return state["batches"]
 
-    check_job(validate)
+    assert LocalWorker(4, [1, 2]).run_job(validate) == [[0, 1]] * 4

@@ -1,4 +1,4 @@
-"""A data loader in `process_local` draws from the global generator as it does without a resume."""
+"""A data loader in `process_local` draws as it does without a resume, or is named."""
 
 from itertools import chain, islice, repeat
 from types import SimpleNamespace
@@ -6,13 +6,15 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from stepmark.state.variables.declarations import describe_remedy
 from stepmark.worker.torch_settings import disable_persistent_workers
-from tests.unit.state.helpers import LocalWorker
+from tests.unit.state.helpers import LocalWorker, LostVariablesError, list_lost_names
 
 torch = pytest.importorskip("torch")
 StatefulDataLoader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
 RECORDS = list(range(4))
 STEP_COUNT = 5
+PERSISTENT_NAMES = ["loader", "loader<processes>"]
 
 
 def create_persistent_loader():
@@ -64,7 +66,13 @@ def train(worker, create_loader, options):
     return state["values"]
 
 
-@pytest.mark.parametrize("options", [{"process_local": ["evaluation"]}, {"save_variables": False}])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"process_local": ["evaluation", "evaluation.loaders.0<processes>"]},
+        {"save_variables": False},
+    ],
+)
 @pytest.mark.parametrize(
     "create_loader",
     [
@@ -98,14 +106,11 @@ def create_shuffled_loader(kind, **options):
     )
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a known issue: a loader's order is not saved"
-)
 @pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}])
 @pytest.mark.parametrize(
     "kind", ["seeded", "stateful", "prepared", "prepared_stateful", "prepared_seedable"]
 )
-def test_shuffled_loader_has_the_orders_of_an_uninterrupted_run(kind, options):
+def test_shuffled_loader_is_named_before_its_first_pass(kind, options):
     def validate(worker):
         state, loader = {"orders": []}, create_shuffled_loader(kind, **options)
         try:
@@ -116,14 +121,45 @@ def test_shuffled_loader_has_the_orders_of_an_uninterrupted_run(kind, options):
             stop_processes(loader)
         return state["orders"]
 
-    expected = LocalWorker(STEP_COUNT).run_job(validate)
+    expected = ["loader<order>", "loader<processes>"] if options else ["loader<order>"]
+    worker = LocalWorker(1, [2])  # It takes one snapshot, and does not resume.
+    worker.run_job(validate)
+    assert worker.loop_state.changed_names == list_lost_names(validate, kill_step=3) == expected
+
+
+@pytest.mark.parametrize("loader_class", [torch.utils.data.DataLoader, StatefulDataLoader])
+def test_shuffled_loader_with_a_generator_of_the_state_has_the_plain_orders(loader_class):
+    def create_loader():
+        return loader_class(range(16), 16, True, generator=torch.Generator().manual_seed(1))
+
+    def validate(worker):
+        loader = create_loader()
+        state = {"generator": loader.generator, "orders": []}
+        for _ in worker.steps(state, process_local=["loader"]):
+            state["orders"] += [batch.tolist() for batch in loader]
+        return state["orders"]
+
+    expected = [batch.tolist() for batch in chain(*repeat(create_loader(), STEP_COUNT))]
     assert LocalWorker(STEP_COUNT, [1, 3, 4]).run_job(validate) == expected
+
+
+def test_snapshot_that_lacks_the_name_is_refused_before_a_step():
+    """Those of release 0.4.0 lack it too."""
+
+    def validate(worker):
+        loader = create_shuffled_loader("seeded")
+        names = ["loader", "loader<order>"] if worker.generation == 1 else ["loader"]
+        for _ in worker.steps({}, process_local=names):
+            list(loader)
+
+    with pytest.raises(LostVariablesError, match=r"^loader<order>$"):
+        LocalWorker(2, [1]).run_job(validate)
 
 
 def test_job_can_position_a_seeded_loader_itself():
     def train(worker):
         state, loader, batches = {"batches": []}, create_shuffled_loader("seeded"), None
-        for step in worker.steps(state, process_local=["loader", "batches"]):
+        for step in worker.steps(state, process_local=["loader", "loader<order>", "batches"]):
             batches = batches or islice(chain.from_iterable(repeat(loader)), step, None)
             state["batches"].append(next(batches).tolist())
         return state["batches"]
@@ -135,19 +171,25 @@ def draw_number(_):
     return torch.rand(()).item()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue: loader processes are not saved")
-def test_persistent_processes_have_the_draws_of_an_uninterrupted_run():
-    def validate(worker):
-        state, loader = {"values": []}, create_persistent_loader()
-        loader.collate_fn = draw_number
-        try:
-            for _ in worker.steps(state, process_local=["loader"]):
-                state["values"] += list(loader)
-        finally:
-            stop_processes(loader)
+def test_persistent_processes_are_named_and_others_have_the_plain_draws():
+    def create_loader(is_persistent):
+        options = {"num_workers": 1, "persistent_workers": is_persistent}
+        return torch.utils.data.DataLoader(RECORDS, 2, collate_fn=draw_number, **options)
+
+    def validate(worker, is_persistent):
+        state, loader = {"values": []}, create_loader(is_persistent)
+        for step in worker.steps(state, process_local=["loader"]):
+            state["values"] += loader if step else []
         return state["values"]
 
-    assert LocalWorker(2, [1]).run_job(validate) == LocalWorker(2).run_job(validate)
+    names = list_lost_names(validate, True, kill_step=1)
+    assert names == ["loader<processes>"]
+    remedy = describe_remedy(names, ["loader"])
+    assert "persistent_workers=False" in remedy
+    assert 'process_local=["loader", "loader<processes>"]' in remedy
+    torch.manual_seed(0)
+    expected = list(chain(*repeat(create_loader(False), 2)))
+    assert LocalWorker(3, [2]).run_job(validate, False) == expected
 
 
 def test_resume_leaves_a_generator_of_the_state():
@@ -156,7 +198,7 @@ def test_resume_leaves_a_generator_of_the_state():
         options = {"generator": state["generator"], "num_workers": 1, "persistent_workers": True}
         loader = torch.utils.data.DataLoader(range(16), 16, shuffle=True, **options)
         try:
-            for _ in worker.steps(state, process_local=["loader"]):
+            for _ in worker.steps(state, process_local=PERSISTENT_NAMES):
                 state["orders"] += [batch.tolist() for batch in loader]
         finally:
             stop_processes(loader)
@@ -192,7 +234,7 @@ def test_resume_does_not_iterate_over_the_sampler(loader_class, is_loaded, batch
             stop_processes(loader)
             loader.load_state_dict(saved)
         try:
-            for _ in worker.steps(state, process_local=["loader", "options", "saved"]):
+            for _ in worker.steps(state, process_local=[*PERSISTENT_NAMES, "options", "saved"]):
                 state["orders"].append([np.asarray(batch).tolist() for batch in loader])
         finally:
             stop_processes(loader)

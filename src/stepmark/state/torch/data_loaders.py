@@ -1,4 +1,4 @@
-"""Data loaders outside the state whose first pass draws less or more than their later ones.
+"""The data loaders over which a step iterates, and what a new process cannot give them.
 
 A DataLoader draws a seed from PyTorch's global generator when it creates an iterator. With
 `persistent_workers` only its first pass does. A StatefulDataLoader whose state_dict was called, as
@@ -10,12 +10,16 @@ import gc
 import sys
 import weakref
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
 from stepmark.state.codec.generators import get_global_states, set_global_states
+from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.origins import Origins
+from stepmark.state.snapshot.owners import is_library_loader
+from stepmark.state.variables.declarations import ORDER_SUFFIX, PASS_SUFFIX, PROCESSES_SUFFIX
 from stepmark.state.variables.exemptions import is_exempt_class
 
 _MAX_MIXED_ITEMS = 256
@@ -62,6 +66,31 @@ def _list_children(value: Any, loader_class: type) -> Iterable[tuple[object, obj
     return [item for part in parts if part for item in list(part.items())]
 
 
+def list_unsaved_names(
+    loaders: dict[str, Any], graph: Graph, origins: Origins, verified: Iterable[object]
+) -> Iterator[str]:
+    """`loaders` are named by their structure, because their first pass may come hours later."""
+    verified_ids = set(map(id, verified))
+    for path, loader in loaders.items():
+        # Accelerate's wrapper passes its own count of passes to set_epoch.
+        name, sources = path.removesuffix(".base_dataloader"), _list_generators(loader)
+        is_counted = name != path and any(hasattr(c, "set_epoch") for c in _list_components(loader))
+        if is_counted or any(i not in graph.references for i in {*map(id, sources)} - verified_ids):
+            yield name + ORDER_SUFFIX
+        if loader.persistent_workers:
+            yield name + PROCESSES_SUFFIX
+    for loader in filter(is_library_loader, (o.root for o in graph.owners if o.is_object)):
+        if id(loader) not in verified_ids and not _is_between_passes(loader):
+            yield f"state/{origins.find_path(loader)}{PASS_SUFFIX}"
+
+
+def _is_between_passes(loader: Any) -> bool:
+    """Only a StatefulDataLoader shows it."""
+    if not hasattr(loader, "next_iter_state"):
+        return False
+    return (iterator := loader._iterator) is None or iterator._finished or not iterator._num_yielded
+
+
 def list_started_loaders(loaders: dict[str, Any]) -> list[str]:
     return [path for path, loader in loaders.items() if _has_started(loader)]
 
@@ -98,12 +127,21 @@ def _create_idle_iterator(loader: Any) -> None:
     loader._iterator._index_sampler = loader._index_sampler
 
 
+def _list_components(loader: Any) -> list[Any]:
+    components = {id(loader): loader}
+    for component in (pending := [loader]):  # It grows.
+        inner = (getattr(component, name, None) for name in ("sampler", "batch_sampler", "dataset"))
+        pending += (components.setdefault(id(c), c) for c in inner if id(c) not in components)
+    return pending
+
+
 def _list_generators(loader: Any) -> list[Any]:
     """They may be objects of the state, which the restore has set."""
-    samplers = [loader.sampler, loader.batch_sampler]
-    owners = [loader, *samplers, *(getattr(sampler, "sampler", None) for sampler in samplers)]
-    generators = (getattr(owner, "generator", None) for owner in owners)
-    return [other for other in generators if isinstance(other, sys.modules["torch"].Generator)]
+    torch = sys.modules["torch"]
+    values = (getattr(component, "generator", None) for component in _list_components(loader))
+    return [
+        v for v in values if isinstance(v, torch.Generator) and v is not torch.default_generator
+    ]
 
 
 def _has_started(loader: Any) -> bool:

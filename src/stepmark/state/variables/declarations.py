@@ -10,7 +10,17 @@ IDENTITY_SUFFIX = "<identity>"
 """Ends the name for the identity of a variable's instances that the state refers to."""
 RESET_SUFFIX, HOOKS_SUFFIX, CONTAINERS_SUFFIX = "<reset>", "<hooks>", "<containers>"
 LAYOUT_SUFFIX, VIEWS_SUFFIX = "<layout>", "<views>"
+ORDER_SUFFIX, PROCESSES_SUFFIX, PASS_SUFFIX = "<order>", "<processes>", "<partial pass>"
 _SUFFIX_ADVICE = {
+    ORDER_SUFFIX: "The data loader before <order> has an unsaved generator or count of passes. Do "
+    "not shuffle it, or pass it a `generator` that is in `state`. List that name only if no result "
+    "depends on its order.",
+    PROCESSES_SUFFIX: "The data loader before <processes> keeps its processes, whose generators "
+    "are not saved. Pass persistent_workers=False, or list that name if its dataset and collator "
+    "draw no random numbers.",
+    PASS_SUFFIX: "After a resume, the next pass over the data loader before <partial pass> begins "
+    "at its saved position. List that name only if it should; otherwise take the loader out of "
+    "`state`.",
     LOADER_SUFFIX: "The state_dict of a data loader in `state` may omit a shuffle buffer or a "
     "generator. Only that of a TorchLoader which is passed to worker.steps is verified. List "
     "another loader if its state_dict is complete.",
