@@ -25,4 +25,5 @@ releases the GIL. The ranges are of three alternating runs on 32 cores with a lo
 own datasets are no longer read ahead, which replaces the lock and loses the overlap.
 
 **A wrong guess** was that the detection of global draws and the tokenizer's lock could go too. Stored jobs rely on both. So does a
-`GeneratedDataset`, which stays prefetched, and whose function may seed a global generator inside `fork_rng`.
+`GeneratedDataset`, which stays prefetched, and whose function may seed a global generator inside `fork_rng`. Only the
+dataset's lock and the profiler for the methods of `torch.default_generator` were deleted.
