@@ -374,6 +374,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     """Of the output segments whose loss --accept-lost-output has accepted."""
     storage_nodes: tuple[int, ...] = ()
     """All of them, with or without a vote. A majority has synced every file of the catalog."""
+    holder_groups: tuple[tuple[int, ...], ...] = ()
+    """Disjoint sets of storage nodes, each for whole objects. Empty if all nodes form one set."""
     catalog: CatalogReference | None = None
     """Only in the replicated form. That has no outputs, and of the checkpoints only the newest,
     without its parts. quorum/manifests/catalog.py converts between the forms.
