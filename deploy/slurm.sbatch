@@ -24,14 +24,14 @@ if [ ! -e "$STEPMARK_TOKEN_FILE" ]; then
     (umask 077 && head -c 32 /dev/urandom | base64 >"$STEPMARK_TOKEN_FILE")
 fi
 # A requeue repeats the arguments, but must not create the job again if its storage is gone,
-# and must not accept a further change or an unconfirmed majority.
+# and must not accept a further change, a further loss or an unconfirmed majority.
 if [ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]; then
     export STEPMARK_CREATE_DEADLINE=0
     options=()
     while [ $# -gt 0 ] && [ "$1" != -- ]; do
         case "$1" in
         --allow-change) shift ;;
-        --allow-change=* | --accept-bare-majority) ;;
+        --allow-change=* | --accept-bare-majority | --accept-lost-output) ;;
         *) options+=("$1") ;;
         esac
         shift
@@ -88,6 +88,10 @@ run_task() {
     touch "$stepmark_result_file.exited/$SLURMD_NODENAME"
     if [ "$exit_code" -ge 128 ]; then
         return "$exit_code"
+    fi
+    # A task that starts after the others have finished the job exits 75.
+    if [ "$exit_code" -eq 75 ] && grep -sqx 0 "$stepmark_result_file"; then
+        exit_code=0
     fi
     echo "$exit_code" >"$stepmark_result_file.$SLURM_NODEID"
     mv "$stepmark_result_file.$SLURM_NODEID" "$stepmark_result_file"

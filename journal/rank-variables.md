@@ -7,7 +7,7 @@ asks whether a group exists. WebDataset prefers `RANK` to the group, so a schedu
 | Question | Rejected | Chosen |
 |---|---|---|
 | Who sets them | `init_process_group` alone: an `Accelerator()` before or without it stays a silent copy | Every worker, once it has a rank. A process runs one generation, so its values never change. |
-| `LOCAL_RANK` | The index on the machine changes when a rank moves. A constant 0 gives silent copies to a script that uses it as its rank. | The rank, as under `torchrun --standalone`. Work that is guarded by `LOCAL_RANK == 0` then runs on one machine only. |
+| `LOCAL_RANK` | The index on the machine changes when a rank moves. A constant 0 gives silent copies to a script that uses it as its rank. | The rank, as under `torchrun --standalone`. Work that is guarded by `LOCAL_RANK == 0` would run on one machine only, so a job on many machines [must accept that](bugs/local_rank_zero_on_one_machine.md). |
 | The import, which precedes the rank | Importing after the assignment gives up the standby. A non-numeric value breaks libraries that parse it on import, and passes `== "0"` silently. | The rank variables are unset, and a read by the job's own code is refused. |
 | `Accelerator()` without `cpu=True` | Leaving it: on a CPU it ignores the variables, also under torchrun | `ACCELERATE_USE_CPU`, as `accelerate launch --cpu` sets it. `PartialState()` ignores that too, so each snapshot compares its process count. |
 | `Accelerator()` before the group | A real `MASTER_ADDR` would create a Gloo group, without fencing, encryption or repeatable sums. Creating our group for every job that imports torch changes what `dist.is_initialized()` tells existing jobs. | `MASTER_ADDR` and `MASTER_PORT` are removed, and the rendezvous error becomes a `UsageError` that names the call to add. |

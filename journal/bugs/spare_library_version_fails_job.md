@@ -1,14 +1,14 @@
-Status: open in part. If no spare has the rank's version the job still fails, and the launch gives no warning.
-
 # A spare with another version of a library ended the job
 
 - **Found by** the tester of the input fixes, a model.
-- **Symptom.** The recovery exited 1, although another spare had the checkpoint's version.
-- **Cause.** A `MismatchError` is not tried on another machine.
-- **Fix.** In a recovery, a difference in libraries alone is a `DataError` of the rank, which moves it.
-- **Not done.** Adding the versions to the launch's fingerprints would name such machines at once, but a cluster with mixed
-  versions would then not start at all.
-- **Test.** `test_other_library_in_a_recovery_is_an_error_of_the_machine` in `tests/unit/worker/test_program.py`, and an
-  expected failure in `tests/cluster/acceptance/test_code_fingerprints.py`. The script gives each machine its own version, and
-  still fails.
-- **Cost.** One more generation for each spare that is tried.
+- **Symptom.** The job ran until its first failure. The recovery then exited 1, because no spare had the checkpoint's version.
+- **Cause.** Only a restore compared these versions.
+- **Fix.** The libraries that the job's files name are part of the launch's fingerprints. A machine with another version gets no
+  rank, and the launch names it. A resume prefers the checkpoint's versions if enough machines have them, and otherwise those of
+  most machines.
+- **Trap.** The reference digests of stored checkpoints cover the fingerprints. Assignments therefore omit the new ones, or a job of
+  0.4.0 would count as changed and lose its replay check.
+- **Tests.** `test_machine_with_another_version_of_a_library_is_named_at_the_launch` and
+  `test_spare_with_another_library_is_named_in_a_resumed_job`.
+- **Cost.** A cluster without enough machines of one version no longer starts.
+- **Limit.** A library that only a late import of a job's file names is still found in the recovery, which then moves the rank.

@@ -147,13 +147,14 @@ def test_restart_of_an_agent_during_a_forced_drain_does_not_stop_the_job():
 
 
 def test_drain_does_not_wait_for_an_object_that_is_lost():
-    options = {"accept_lost_output": True}
-    cluster = start_cluster(storage_nodes=5, step_count=90, segment_bytes=1, options=options)
+    cluster = start_cluster(storage_nodes=5, step_count=90, segment_bytes=1)
     cluster.checker.accepts_lost_output = True
     *lost, _, (_, host) = list_holders(cluster, cluster.checker.newest.outputs[0][0].stored)
     for fragment, holder in lost:
         cluster.delete_fragments(holder.disk, [fragment])
         holder.processes["storage"].discard_if_damaged([fragment])
+    cluster.relaunch_job(accept_lost_output=True)
+    cluster.run_until_step(6)
     drain_host(cluster, host)
     assert not cluster.checker.newest.outcome
     assert cluster.find_leader().get_status().redundancy == 1

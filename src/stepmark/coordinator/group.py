@@ -53,7 +53,7 @@ class RankGroup:
         """Every rank has restored its state."""
         self.has_returned = False
         first = next(iter(assignments.values()))
-        self.requirements = LaunchRequirements(first.options, first.environment)
+        self.requirements = LaunchRequirements(first.options, record.launch_environment or {})
         self.step = self._start_step = first.start_step or 0
         self.step_count: int | None = None
         self._context = context

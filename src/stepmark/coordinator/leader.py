@@ -136,7 +136,7 @@ class Leader:
                 self._advance_archive(now)
                 self._write_record(now)
         except StepmarkError as error:
-            self._end_job("failed", str(error))
+            self._refuse_launch(str(error))
         if self.group and self.group.is_running:
             ends = decision is not LeaderDecision.CONTINUE or self._outcome is not None
             self._profile_log.record_reports(
@@ -165,6 +165,7 @@ class Leader:
         if committed.voters != previous.voters:
             self._context.log_event("membership", voter_count=len(committed.voters))
         if (outcome := committed.outcome) and outcome != previous.outcome:
+            outcome = outcome.get_launch_outcome()
             self._context.log_event("outcome", state=outcome.state, message=outcome.message)
 
     def _observe_storage(self, now: float) -> None:
@@ -186,7 +187,7 @@ class Leader:
         if outcome is None or self.group or self._outcome or self.get_outcome():
             return
         if self._context.config.target is None or is_job_served(self._context, record):
-            self._end_job(outcome.state, outcome.message, outcome.blocking)
+            self._keep_outcome(outcome)
             self._is_outcome_kept = True
 
     def _advance_job(self, now: float) -> LeaderDecision:
@@ -202,7 +203,10 @@ class Leader:
             diagnosis = self.recorder.add_failure(record, diagnosis, nodes, group.step, seconds)
             if not diagnosis.stops_job:
                 return LeaderDecision.START_GENERATION
-            self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
+            if diagnosis.cause == "fatal":
+                self._refuse_launch(diagnosis.message)
+            else:
+                self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
             return LeaderDecision.CONTINUE
         committed = group.checkpoints.committed
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
@@ -297,13 +301,27 @@ class Leader:
         message: str = "",
         blocking: bool = False,
     ) -> None:
+        reached_step = self.recorder.reached_step if state == "stopped" else 0
+        self._end_launch(Outcome(state, message, blocking, reached_step=reached_step))
+
+    def _refuse_launch(self, message: str) -> None:
+        """Until its ranks have restored their states, a launch fails without failing the job."""
+        previous = self.record.outcome or self.record.cleared_outcome
+        if previous and not (self.group and self.group.is_running):
+            self._keep_outcome(replace(previous, refusal=message))
+        else:
+            self._end_job("failed", message)
+
+    def _keep_outcome(self, previous: Outcome) -> None:
+        self._end_launch(replace(previous, original_launch_ids=previous.get_original_launch_ids()))
+
+    def _end_launch(self, outcome: Outcome) -> None:
         if not (self._outcome or self.get_outcome()):
             self._outcome_client_ids = tuple(self._operations.client_ids)
         launch_ids = list_launcher_ids(self._context)
         if is_launch_recorded(self._context, self.record):  # Some may be cut off from this leader.
             launch_ids = tuple(sorted({*launch_ids, *self.record.launch_ids}))
-        reached_step = self.recorder.reached_step if state == "stopped" else 0
-        self._outcome = self._outcome or Outcome(state, message, blocking, launch_ids, reached_step)
+        self._outcome = self._outcome or replace(outcome, launch_ids=launch_ids)
 
     def _list_spares(self) -> list[int]:
         busy = self.draining.union(self.group.assignments if self.group else ())
@@ -358,7 +376,8 @@ class Leader:
         if outcome is None:
             record = self.formation.update_record(update_launch(self._context, record))
         if group and outcome is None:
-            record = replace(record, cleared_outcome=None) if record.cleared_outcome else record
+            if record.cleared_outcome and group.is_running:
+                record = replace(record, cleared_outcome=None)
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
             if updated is not record:
                 record = replace(updated, speeds=self.moves.get_speeds(group))
@@ -410,7 +429,7 @@ class Leader:
             fields = attempt.describe_commit(context.unix_time - context.unix_time_offset)
             events["commit"] = fields | {"on_demand": self.group is None}
         if record.outcome and record.outcome != self.record.outcome:
-            events["outcome"] = {"state": record.outcome.state}
+            events["outcome"] = {"state": record.outcome.get_launch_outcome().state}
         step = self.group.step if self.group and self.group.is_running else 0
         return context.live_timeline.encode(context.unix_time, step, **events)
 

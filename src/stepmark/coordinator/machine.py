@@ -22,6 +22,7 @@ from stepmark.coordinator.registry import Registry, Report
 from stepmark.coordinator.scheduling.launches import (
     is_job_served,
     is_launch_recorded,
+    list_finished_launchers,
     list_serving_minority,
     list_superseded_launchers,
 )
@@ -275,8 +276,9 @@ class CoordinatorMachine:
         if final_record and (outcome := final_record.outcome):
             return replace(
                 status.add_archive(final_record, context.unix_time),
-                state=outcome.state,
-                message=outcome.message,
+                state=outcome.get_launch_outcome().state,
+                message=outcome.get_launch_outcome().message,
+                finished_launch_ids=list_finished_launchers(final_record),
                 is_leader=False,
                 superseded_launch_ids=outcome.launch_ids,
             )

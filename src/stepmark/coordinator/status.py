@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.leader import Leader
 from stepmark.coordinator.recovery.outages import list_stalled_readers
+from stepmark.coordinator.scheduling.launches import list_finished_launchers, list_launcher_ids
 from stepmark.coordinator.scheduling.requirements import list_refusals
 from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.config import Role
@@ -25,7 +26,7 @@ def add_leader_status(
 ) -> JobStatus:
     """status.message names the missing storage nodes if there is no quorum."""
     group = leader.group
-    state, message = _get_state(leader, status.message)
+    state, message = _get_state(context, leader, status.message)
     is_active = state in ("running", "waiting") and not leader.record.outcome
     if is_active and group and group.is_throttled(context.config.failure_timeout):
         message = "; ".join(filter(None, (THROTTLED_MESSAGE, message)))
@@ -40,6 +41,7 @@ def add_leader_status(
         message=message,
         is_leader=True,
         ended_launch_ids=_list_ended_launch_ids(context, leader),
+        finished_launch_ids=list_finished_launchers(leader.record),
         confirmed_client_ids=leader.list_confirmed_client_ids(),
         step=max(status.step, group.step if group and state != "stopped" else 0),
         committed_step=0 if leader.rewrites.import_count else status.committed_step,
@@ -119,9 +121,13 @@ def _describe_node(
     )
 
 
-def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
+def _get_state(
+    context: CoordinatorContext, leader: Leader, quorum_message: str
+) -> tuple[JobState, str]:
     group, storage = leader.group, leader.storage
     if outcome := leader.get_outcome():
+        if outcome.refusal and not set(outcome.launch_ids).isdisjoint(list_launcher_ids(context)):
+            outcome = outcome.get_launch_outcome()
         if not leader.archive.is_pending(leader.record):
             return outcome.state, outcome.message or _describe_shrunken_voters(leader.record)
         error = quorum_message or (leader.archive.get_error() if leader.archive.is_blocked else "")

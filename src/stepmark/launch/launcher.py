@@ -14,7 +14,7 @@ from stepmark.launch.log_forwarding import LogForwarder
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.serving import (
-    explain_missed_job,
+    get_command_result,
     has_missed_job,
     is_new_launch,
     remove_coordinator_target,
@@ -112,6 +112,7 @@ def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
         is_leader=False,
         has_quorum=False,
         superseded_launch_ids=status.superseded_launch_ids,
+        finished_launch_ids=status.finished_launch_ids,
         archive=status.archive or previous.archive,
     )
 
@@ -259,7 +260,7 @@ def _wait_for_end(
             )
             status = replace(status, state="waiting", message=message)
         if status.state in FINAL_STATES:
-            return status if has_joined else explain_missed_job(plan, status)
+            return get_command_result(plan, status, has_joined)
         has_joined |= status.is_leader and not is_new_launch(plan, status)
         if (error := poller.client.authentication_error) and not is_created:
             # This machine's own coordinator answers, but only knows that nodes are missing.

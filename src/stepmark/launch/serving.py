@@ -1,6 +1,5 @@
 """The nodes that a machine runs once its launcher has seen the job's end."""
 
-from contextlib import closing
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -9,9 +8,6 @@ from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.supervisor import Supervisor
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import JobStatus
-from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import ControlRecord
-from stepmark.reader.client import ControlClient
 
 
 def has_missed_job(plan: LaunchPlan, final: JobStatus) -> bool:
@@ -26,28 +22,22 @@ def is_new_launch(plan: LaunchPlan, status: JobStatus) -> bool:
     return bool(plan.job.target and launch_ids) and plan.launch_id not in launch_ids
 
 
-def explain_missed_job(plan: LaunchPlan, final: JobStatus) -> JobStatus:
-    """Call it if final is the first status that a leader has given this launcher."""
-    is_extension = final.state == "finished" and _is_extension(plan, final)
-    if final.state == "failed" or not (is_extension or has_missed_job(plan, final)):
+def get_command_result(plan: LaunchPlan, final: JobStatus, has_joined: bool) -> JobStatus:
+    """Only the launchers of the launch that finished the job report `finished`.
+
+    Any other may be an extension: its command equals a late machine's if a file holds the step
+    count. has_joined is whether a leader has given this launcher a status before final.
+    """
+    if final.state == "finished":
+        if not (plan.machine and plan.job.target) or plan.launch_id in final.finished_launch_ids:
+            return final
+        verb, message = "extend", "the job had ended, and this command has run no step"
+    elif final.state == "stopped" and not has_joined and has_missed_job(plan, final):
+        verb, message = "resume", final.message
+    else:
         return final
-    verb = "extend" if final.state == "finished" else "resume"
     advice = f"to {verb} the job, first end the `node` commands that still serve it"
-    if is_extension:
-        final = replace(final, state="stopped", message="this command has run no step")
-    return replace(final, message="; ".join(filter(None, (final.message, advice))))
-
-
-def _is_extension(plan: LaunchPlan, final: JobStatus) -> bool:
-    """Whether this command declares a change of the job, and the finished launch ran without it."""
-    job = plan.job
-    if not (plan.machine and job.target) or not (job.allowed_changes or job.continue_after):
-        return False
-    addresses = [*plan.coordinators, *final.coordinators]
-    with closing(ControlClient(addresses, plan.credentials, job_id=final.job_id)) as client:
-        records = [decode_envelope(r.encoded_record, ControlRecord) for r in client.get_records()]
-    # Without a reply, the coordinators have exited, so nothing serves the job.
-    return bool(records) and all(plan.launch_id not in record.launch_ids for record in records)
+    return replace(final, state="stopped", message="; ".join(filter(None, (message, advice))))
 
 
 def remove_coordinator_target(plan: LaunchPlan, supervisor: Supervisor) -> None:

@@ -189,7 +189,7 @@ def create_archive_record(
         input_fingerprint=source.input_fingerprint,
         input_step=source.input_step,
         finished=source.finished and is_newest,
-        outcome=outcome,
+        outcome=outcome and replace(outcome, refusal=""),
         lost_variables=source.lost_variables,
         launch_options=options
         and LaunchOptions(

@@ -11,6 +11,30 @@ HASH_SEED_SETTING = "PYTHONHASHSEED"
 """A job that began before format version 4 lacks it, and accepts any value."""
 MIXED_ARITHMETIC = "mixed"
 """Its value in a job whose machines may differ in it."""
+LIBRARY_PREFIX = "library:"
+"""Of the setting with the version of a library that a file of the job imports.
+
+The coordinator compares it between the machines of a launch. Between launches each rank does,
+because it also knows the libraries that its function has imported.
+"""
+
+
+def select_libraries(environment: Mapping[str, str]) -> dict[str, str]:
+    return {name: value for name, value in environment.items() if name.startswith(LIBRARY_PREFIX)}
+
+
+def omit_libraries(environment: Mapping[str, str]) -> dict[str, str]:
+    return {k: value for k, value in environment.items() if not k.startswith(LIBRARY_PREFIX)}
+
+
+def describe_library_differences(expected: Mapping[str, str], actual: Mapping[str, str]) -> str:
+    """Return the libraries of expected of which actual has another version, or none."""
+    differences = "; ".join(
+        _describe_difference(name.removeprefix(LIBRARY_PREFIX), value, actual.get(name, "missing"))
+        for name, value in sorted(select_libraries(expected).items())
+        if actual.get(name) != value
+    )
+    return differences and f"{differences} (install the same version on every machine)"
 
 
 def select_code_fingerprint(

@@ -11,6 +11,8 @@ from stepmark.protocol.fingerprint import (
     HASH_SEED_SETTING,
     MIXED_ARITHMETIC,
     describe_differences,
+    describe_library_differences,
+    omit_libraries,
     select_code_fingerprint,
 )
 from stepmark.quorum.launch_options import LaunchOptions
@@ -47,7 +49,9 @@ class LaunchRequirements(Struct, frozen=True, array_like=True):
             return ""
         is_mixed = self.environment.get(ARITHMETIC_SETTING) == MIXED_ARITHMETIC
         ignored = [ARITHMETIC_SETTING] * is_mixed + [*{HASH_SEED_SETTING} - self.environment.keys()]
-        return describe_differences(self.environment, environment, ignored)
+        return describe_differences(
+            omit_libraries(self.environment), omit_libraries(environment), ignored
+        ) or describe_library_differences(self.environment, environment)
 
 
 def extract_options(config: JobConfig) -> LaunchOptions:

@@ -78,10 +78,14 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
     """Return the status of a job that is not running."""
     checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
     state: JobState = outcome.state if outcome else "finished" if record.finished else "interrupted"
+    message = outcome.message if outcome else ""
+    if outcome and outcome.refusal:
+        refusal = f"the last launch was refused: {outcome.refusal}"
+        message = "; ".join(filter(None, (message, refusal)))
     status = (
         JobStatus(
             state=state,
-            message=outcome.message if outcome else "",
+            message=message,
             generation=record.version.generation,
             step=record.get_reached_step(),
             committed_step=record.get_committed_step(),

@@ -1,4 +1,4 @@
-"""Finds the installed libraries that the job's own files import, and their versions."""
+"""Finds the installed libraries that the job imports, and their versions."""
 
 import functools
 import re
@@ -37,13 +37,16 @@ def find_version(package: str, is_job_code: Callable[[str, str], bool]) -> str |
         if (match := _METADATA_NAME.fullmatch(path.name))
     }
     versions = [match[2] for match in paths.values() if match[1].lower() == package.lower()]
-    entry = re.compile(rf"^{package}[/.]".encode(), re.MULTILINE)
     versions = versions or [
-        match[2] for path, match in paths.items() if entry.search(_read_record(path))
+        match[2] for path, match in paths.items() if package.encode() in _list_packages(path)
     ]
     return " and ".join(sorted(versions)) or None
 
 
-def _read_record(directory: Path) -> bytes:
-    path = directory / "RECORD"
-    return path.read_bytes() if path.is_file() else b""
+@functools.cache
+def _list_packages(metadata_directory: Path) -> frozenset[bytes]:
+    """Return the top-level names of the files that a distribution has installed."""
+    path = metadata_directory / "RECORD"
+    return frozenset(
+        re.findall(rb"\n(\w+)[/.]", b"\n" + path.read_bytes()) if path.is_file() else ()
+    )

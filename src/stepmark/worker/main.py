@@ -36,7 +36,12 @@ from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.file_lists import LaunchFileLists
 from stepmark.worker.finalization import finalize_globals_at_exit
 from stepmark.worker.program import Program
-from stepmark.worker.rank_variables import explain_missing_group, forbid_rank_reads, set_rank
+from stepmark.worker.rank_variables import (
+    explain_missing_group,
+    forbid_local_rank_reads,
+    forbid_rank_reads,
+    set_rank,
+)
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import Session, get_cache_directory
 from stepmark.worker.store_outages import start_outage_reports
@@ -105,7 +110,10 @@ def _freeze_loaded_objects() -> Iterator[None]:
 
 def _run_generation(session: Session) -> None:
     """Return when the job ends. If another generation starts instead, the process is killed."""
-    set_rank(session.assignment.rank, is_distributed=session.assignment.world_size > 1)
+    config, is_distributed = session.config, session.assignment.world_size > 1
+    set_rank(session.assignment.rank, is_distributed)
+    if is_distributed and config.machine != config.name and not config.job.accept_global_local_rank:
+        forbid_local_rank_reads()
     with session.cleanup:
         session.set_activity("starting")
         try:

@@ -14,6 +14,7 @@ from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import (
     ARITHMETIC_SETTING,
     HASH_SEED_SETTING,
+    LIBRARY_PREFIX,
     VERSION_3_CODE_SETTING,
 )
 from stepmark.state.sources import get_module_file, resolve_uninstalled_source
@@ -23,6 +24,8 @@ from stepmark.worker.arithmetic import compute_arithmetic_digest
 from stepmark.worker.user_code import GENERATED, LIBRARIES, Import, get_library_name, predict_import
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
+DEPENDENCIES_SETTING = "dependencies"
+"""As an argument of --allow-change, every library that only other libraries import."""
 _HASH_SEED = os.environ.get(HASH_SEED_SETTING) or "random"
 """A value that the job assigns has no effect on this process."""
 
@@ -43,6 +46,8 @@ class Program:
     ):
         self._log = os.fdopen(create_memory_file("stepmark-imports"), "rb")
         os.environ[user_code.IMPORT_LOG_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._log.fileno()}"
+        self._known_modules = set(sys.modules)
+        """Those that Stepmark itself has loaded cannot affect the job's results."""
         self.function, entry_file = user_code.load_function(target, args)
         self.environment = _describe_environment(target, args_fingerprint, entry_file)
         self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
@@ -58,11 +63,13 @@ class Program:
 
     def capture_record(self) -> bytes:
         """Return the record for a snapshot."""
+        self._log_dependencies()
         self.check_imports()
         return json.dumps(self._saved_imports | self._imports, sort_keys=True).encode()
 
     def restore_record(self, record: bytes) -> None:
         """Raise MismatchError if something that an earlier process imported has changed since."""
+        self._log_dependencies()
         self.check_imports()
         saved = {key: Import(*fields) for key, fields in json.loads(record).items()}
         self._saved_imports = saved
@@ -86,7 +93,7 @@ class Program:
                     self._imports[entry[0]] = entry[1]
                 continue
             self._imports.setdefault(key, actual)
-            if key.startswith(user_code.LIBRARY_PREFIX):
+            if key.startswith(LIBRARY_PREFIX):
                 continue  # A child may have another sys.path, and so predict another version.
             if self._imports_by_path.setdefault((key, actual.relative_path), actual) != actual:
                 name = get_library_name(key) or actual.get_path()
@@ -95,6 +102,11 @@ class Program:
                     "so a resume could not repeat these steps; restore it and resume"
                 )
         self._compare_imports(self._imports)
+
+    def _log_dependencies(self) -> None:
+        names = set(sys.modules) - self._known_modules
+        self._known_modules |= names
+        user_code.log_dependencies(names)
 
     def _compare_imports(self, imports: dict[str, Import]) -> None:
         differences, is_machine_fault = [], self.is_recovery
@@ -107,6 +119,10 @@ class Program:
             if library := get_library_name(key):
                 name = library
                 text = f"{name} is {actual.fingerprint}, expected {expected.fingerprint}"
+            if key.startswith(user_code.DEPENDENCY_PREFIX):
+                if self.is_recovery:  # A spare's other `certifi` must not end the job.
+                    continue
+                name = name if name in self.allowed_changes else DEPENDENCIES_SETTING
             if name in self.allowed_changes:
                 self.has_changed = True
                 self._saved_imports[key] = actual
@@ -136,6 +152,7 @@ def _describe_environment(target: str, args_fingerprint: str, entry_file: Path) 
         HASH_SEED_SETTING: _HASH_SEED,
         "python": ".".join(platform.python_version_tuple()[:2]),
         **{name: str(sys.modules[name].__version__) for name in LIBRARIES if name in sys.modules},
+        **user_code.get_library_versions(),
         **{name: os.environ[name] for name in _THREAD_VARIABLES if name in os.environ},
     }
 

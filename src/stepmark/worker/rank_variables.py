@@ -57,6 +57,35 @@ def forbid_rank_reads(world_size: int) -> Iterator[None]:
         os.environ.__class__ = environment_class
 
 
+def forbid_local_rank_reads() -> None:
+    """From now on, raise UsageError if any code reads LOCAL_RANK by its name.
+
+    Call it in a job on many machines, where no value suits both of the variable's uses. A copy of
+    the whole environment is no such read: it uses the key object that the iteration has returned.
+    """
+    environment_class: Any = type(os.environ)
+    iterated_key = "local_rank".upper()  # Not interned, unlike a literal.
+
+    class MultiMachineEnvironment(environment_class):  # type: ignore[misc]
+        def __iter__(self) -> Iterator[str]:
+            return (iterated_key if key == iterated_key else key for key in super().__iter__())
+
+        def __contains__(self, key: object) -> Any:
+            return super().__contains__(iterated_key if key == iterated_key else key)
+
+        def __getitem__(self, key: str) -> Any:
+            if key == iterated_key and key is not iterated_key:
+                raise UsageError(
+                    "the job, or a library such as Accelerate, reads LOCAL_RANK in a job on many "
+                    "machines. It equals RANK, so work under LOCAL_RANK == 0 or "
+                    "is_local_main_process runs on only one machine. Guard such work with a file "
+                    "lock instead, and pass --accept-global-local-rank"
+                )
+            return super().__getitem__(key)
+
+    os.environ.__class__ = MultiMachineEnvironment
+
+
 def _is_called_by_job() -> bool:
     names = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
     skipped_names = (__name__, "os", "collections.abc", "_collections_abc")

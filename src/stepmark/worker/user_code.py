@@ -10,7 +10,7 @@ import py_compile
 import runpy
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from pathlib import Path
@@ -22,6 +22,7 @@ import xxhash
 
 from stepmark.errors import UsageError
 from stepmark.protocol.config import split_target
+from stepmark.protocol.fingerprint import LIBRARY_PREFIX
 from stepmark.state.sources import get_module_file, import_observers, resolve_uninstalled_source
 from stepmark.worker.library_versions import find_version, list_imported_packages
 
@@ -34,8 +35,8 @@ TARGET_PACKAGE_VARIABLE = "STEPMARK_TARGET_PACKAGE"
 """Tells a child process that is not forked the package of a MODULE:FUNCTION target."""
 LIBRARIES = ("numpy", "scipy", "torch", "jax")
 """They are logged whichever code imports them."""
-LIBRARY_PREFIX = "library:"
-"""Of the key of any other library that a file of the job imports."""
+DEPENDENCY_PREFIX = "dependency:"
+"""Of the key of a loaded library that no file of the job imports."""
 GENERATED = "generated"
 """Replaces the digest of another program's file once it has changed while a worker was running."""
 _START_TIME = time.time()
@@ -46,6 +47,8 @@ _job_files: dict[str, str] = {}
 """By module name. A module that was loaded by path need not be in sys.modules."""
 _imported_digests: dict[Path, str] = {}
 """Of each source file of the job, when it was imported."""
+_library_versions: dict[str, str] = {}
+"""By key, of the libraries that the job's files import in this process."""
 _searched_files: set[Path] = set()
 """Those of them that an import statement finds, unlike a file that is loaded by its path."""
 
@@ -212,15 +215,26 @@ def _log_libraries(loader: SourceFileLoader) -> None:
         source = Path(loader.path).read_bytes()
     for package in sorted(list_imported_packages(source).difference(LIBRARIES)):
         if version := find_version(package, _is_job_code):
+            _library_versions.setdefault(LIBRARY_PREFIX + package, version)
             _log_import(LIBRARY_PREFIX + package, version, "")
 
 
+def get_library_versions() -> dict[str, str]:
+    return dict(_library_versions)
+
+
+def log_dependencies(module_names: Iterable[str]) -> None:
+    """Log the installed libraries among module_names that have no other key."""
+    packages = {name for name in module_names if "." not in name} - sys.stdlib_module_names
+    for package in sorted(packages.difference(LIBRARIES)):
+        is_logged = LIBRARY_PREFIX + package in _library_versions
+        if not is_logged and (version := find_version(package, _is_job_code)):
+            _log_import(DEPENDENCY_PREFIX + package, version, "")
+
+
 def get_library_name(key: str) -> str | None:
-    return (
-        key.removeprefix(LIBRARY_PREFIX)
-        if key in LIBRARIES or key.startswith(LIBRARY_PREFIX)
-        else None
-    )
+    is_library = key in LIBRARIES or key.startswith((LIBRARY_PREFIX, DEPENDENCY_PREFIX))
+    return key.rpartition(":")[2] if is_library else None
 
 
 def _log_loader_imports(loader_type: Any) -> None:

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from stepmark.protocol.fingerprint import select_code_fingerprint
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.quorum.launch_options import LaunchOptions
 
@@ -76,18 +77,16 @@ def test_code_covers_the_installed_package_of_the_target(tmp_path):
     assert load_environment("trainer.train:train", "/usr", directory)["code"] != code
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a known issue: only a resume or a recovery compares its version",
-)
 def test_machine_with_another_version_of_a_library_is_named_at_the_launch(tmp_path):
     target, environments = write_project(tmp_path), []
     for version in ("1.0", "1.1"):
         directory = tmp_path / version / "site-packages"
         write_files(directory, {"model.py": "", f"model-{version}.dist-info/RECORD": "model.py,,"})
         environments.append(load_environment(target, tmp_path, directory))
-    assert environments[0] != environments[1]
+    expected = select_code_fingerprint(environments[0], {})
+    describe = LaunchRequirements(LaunchOptions(), expected).describe_environment_differences
+    assert describe(environments[0]) == ""
+    assert describe(environments[1]).startswith("model is 1.1, expected 1.0 (install the same")
 
 
 def test_code_covers_a_project_below_a_directory_named_packages(tmp_path):

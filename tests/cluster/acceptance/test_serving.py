@@ -24,12 +24,12 @@ def machines(tmp_path):
 def restart_machine(machines, index, is_wiped=False, options=OPTIONS):
     """Return once its launcher has seen the job's end."""
     machines.processes[index].terminate()
-    machines.wait(0, [index])
     log_path = machines.root / f"machine-{index}.log"
+    machines.wait(75 if "has run no step" in log_path.read_text() else 0, [index])
     if is_wiped:
         shutil.rmtree(machines.root / machines.hosts[index])
     machines.start([index], *options)
-    wait_until(lambda: "finished" in log_path.read_text(), machines.read_logs)
+    wait_until(lambda: "has run no step" in log_path.read_text(), machines.read_logs)
 
 
 def finish_job(machines, options=OPTIONS):

@@ -80,18 +80,27 @@ def test_waiting_commands_exit_at_sigterm(machines, options):
     assert machines.read_logs().count("this command has run no step") == len(indexes)
 
 
-def extend_beside_serving_majority(machines):
-    """Return the log of the new command."""
+def test_extension_beside_a_serving_majority_exits_75(machines):
     finish_job(machines, "--create", "--keep-serving")
     machines.configure(epochs=2)
-    machines.start([3], *OPTIONS, "--no-storage", "--keep-serving", workers=1)
-    read_log = (machines.root / "machine-3.log").read_text
-    wait_until(lambda: re.search("(finished|still serves).*\n", read_log()), machines.read_logs)
-    return read_log()
+    machines.start([3], *OPTIONS, "--no-storage", workers=1)
+    machines.start([4], *OPTIONS, "--no-storage", "--keep-serving", workers=1)
+    machines.wait(75, [3])
+    read_log = (machines.root / "machine-4.log").read_text
+    wait_until(lambda: re.search("(finished|still serve).*\n", read_log()), machines.read_logs)
+    machines.processes[4].terminate()
+    machines.wait(75, [4])
+    assert "finished" not in read_log()
+    for index in (3, 4):
+        log = (machines.root / f"machine-{index}.log").read_text()
+        assert "has run no step; to extend the job, first end" in log
+    assert max(machines.list_executed_steps()) == 29
 
-
-def test_extension_beside_a_serving_majority_says_why_it_does_not_run(machines):
-    assert "to extend the job, first end" in extend_beside_serving_majority(machines)
+    machines.terminate()
+    machines.wait(0)
+    machines.start(range(3), *OPTIONS, workers=1)
+    machines.wait(0)
+    assert max(machines.list_executed_steps()) == 59
 
 
 def test_declared_extension_beside_a_serving_majority_exits_75(machines):
@@ -100,13 +109,6 @@ def test_declared_extension_beside_a_serving_majority_exits_75(machines):
     machines.start([4], *OPTIONS, "--no-storage", "--continue-after", 30, workers=1)
     machines.wait(75, [3, 4])
     assert machines.read_logs().count("has run no step; to extend the job, first end") == 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="extension_exits_0_beside_serving_majority"
-)
-def test_extension_beside_a_serving_majority_does_not_report_the_old_outcome(machines):
-    assert "finished" not in extend_beside_serving_majority(machines)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="serving_restart_reports_stopped")

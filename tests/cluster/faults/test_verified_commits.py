@@ -94,9 +94,8 @@ def test_output_after_an_accepted_loss_is_readable(scenario, tmp_path):
     assert scenario.launch_and_commit(from_archive=archive).committed_step > step
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requeue_accepts_second_loss")
 def test_accepted_loss_needs_no_option_in_the_next_launch(scenario):
-    """A requeue could then drop the option, which also accepts every later loss."""
+    """A requeue drops the option, which would accept a second loss."""
     scenario.configure_job(state_bytes=1 << 14, output_bytes=OUTPUT_SEGMENT_BYTES // 4)
     scenario.launch_and_commit()
     scenario.stop_and_check()

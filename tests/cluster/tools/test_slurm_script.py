@@ -49,6 +49,7 @@ def run_script(directory, exit_codes, *arguments, **environment):
         ("1 75 137", 75),
         ("137 0 0", 0),
         ("75 0 0", 0),
+        ("0 0 75", 0),
         ("75 1 1", 1),
         ("137 137 137", 137),
     ],
@@ -143,7 +144,7 @@ def test_requeue_forbids_creation(tmp_path):
 def test_requeue_accepts_no_further_change(tmp_path):
     kept = ["--create", "--", "--allow-change", "a b"]
     arguments = ["a.py:train", "--allow-change", "code", "--allow-change=dataset"]
-    arguments += ["--accept-bare-majority", *kept]
+    arguments += ["--accept-bare-majority", "--accept-lost-output", *kept]
     for restart_count, expected in (("0", arguments), ("1", ["a.py:train", *kept])):
         output = run_script(tmp_path, "0", *arguments, SLURM_RESTART_COUNT=restart_count).stdout
         assert shlex.split(output)[-len(expected) :] == expected

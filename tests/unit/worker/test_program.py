@@ -219,22 +219,30 @@ def test_version_of_any_library_that_the_job_imports_is_compared(tmp_path, state
     assert project.run() == project.run() == UNCHANGED
     install_library(project, "2.0", distribution)
     assert "cleaning is 2.0, expected 1.0 (--allow-change cleaning accepts this)" in project.run()
-    assert project.run("cleaning") == "accepted"
+    assert project.run("cleaning", "dependency") == "accepted"
     assert project.run() == UNCHANGED
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a known issue: only the job's own imports are compared",
-)
-def test_version_of_a_dependency_of_a_library_is_compared(tmp_path):
-    project = Project(tmp_path, "restore()\nimport cleaning")
+def upgrade_dependency_after_a_run(tmp_path, body):
+    project = Project(tmp_path, body)
     install_library(project, "1.0", "cleaning")
     project.run()
     directory = project.directory / "path"
     (directory / "dependency-1.0.dist-info").rename(directory / "dependency-2.0.dist-info")
-    assert "dependency is 2.0" in project.run()
+    return project
+
+
+@pytest.mark.parametrize("setting", ["dependency", "dependencies"])
+def test_version_of_a_dependency_of_a_library_is_compared(tmp_path, setting):
+    project = upgrade_dependency_after_a_run(tmp_path, "restore()\nimport cleaning")
+    assert "dependency is 2.0, expected 1.0 (--allow-change dependencies accepts" in project.run()
+    assert project.run(setting) == "accepted"
+    assert project.run() == UNCHANGED
+
+
+def test_recovery_does_not_compare_the_dependencies_of_libraries(tmp_path):
+    body = "import cleaning, __main__\n__main__.program.is_recovery = True\nrestore()"
+    assert upgrade_dependency_after_a_run(tmp_path, body).run() == UNCHANGED
 
 
 RUN_SCRIPT = "subprocess.check_call([sys.executable, 'job/script.py'])"
@@ -323,3 +331,12 @@ def test_other_program_keeps_its_sitecustomize_and_its_path(tmp_path, has_own_mo
     environment = os.environ | {"PYTHONPATH": str(project.directory / "path")}
     expected = subprocess.check_output(command, env=environment, text=True)
     assert project.run() == expected + UNCHANGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="generated_program_fails_recovery")
+def test_edit_of_another_programs_file_during_the_run_is_refused(tmp_path):
+    edit = "if IS_FIRST_RUN: subprocess.check_call(['sed', '-i', 's/1/2/', 'job/script.py'])"
+    body = f"import subprocess\nrestore()\n{RUN_SCRIPT}\n{edit}\n{RUN_SCRIPT}"
+    project = Project(tmp_path, body)
+    project.write("job/script.py", "RATE = 1")
+    assert "script.py has changed" in project.run() + project.run()

@@ -1,12 +1,18 @@
 """A worker's environment describes its own rank, and never a scheduler's."""
 
 import os
+import subprocess
 from unittest import mock
 
 import pytest
 
 from stepmark.errors import UsageError
-from stepmark.worker.rank_variables import explain_missing_group, forbid_rank_reads, set_rank
+from stepmark.worker.rank_variables import (
+    explain_missing_group,
+    forbid_local_rank_reads,
+    forbid_rank_reads,
+    set_rank,
+)
 
 INHERITED = {"RANK": "7", "LOCAL_RANK": "7", "WORLD_SIZE": "9", "MASTER_ADDR": "127.0.0.1"}
 
@@ -63,3 +69,31 @@ def test_unported_rendezvous_names_its_replacement():
     set_rank(1, is_distributed=True)
     with pytest.raises(UsageError, match=r"init_process_group\(worker\)"), explain_missing_group():
         next(distributed.rendezvous("env://"))
+
+
+@pytest.fixture
+def run_on_many_machines():
+    environment_class = type(os.environ)
+    set_rank(1, is_distributed=True)
+    forbid_local_rank_reads()
+    yield
+    os.environ.__class__ = environment_class
+
+
+@pytest.mark.parametrize(
+    "read_local_rank",
+    [
+        lambda: os.environ["LOCAL_RANK"],
+        lambda: os.getenv("LOCAL_RANK", "0"),
+        lambda: pytest.importorskip("accelerate.utils").get_cpu_distributed_information(),
+    ],
+)
+def test_local_rank_may_not_be_read_on_many_machines(run_on_many_machines, read_local_rank):
+    with pytest.raises(UsageError, match="pass --accept-global-local-rank"):
+        read_local_rank()
+
+
+def test_whole_environment_may_be_copied_on_many_machines(run_on_many_machines):
+    assert "LOCAL_RANK" in os.environ and os.environ["RANK"] == "1"
+    assert os.environ.copy() == {**os.environ} == dict(os.environ.items()) == os.environ | {}
+    assert subprocess.check_output(["printenv", "LOCAL_RANK"], env=os.environ) == b"1\n"

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.archive.agent_ranking import AgentRanking
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.scheduling.launches import is_loss_accepted
 from stepmark.parts.external_directory import is_local_path
 from stepmark.protocol.agent import ArchiveTask
 from stepmark.protocol.archive import (
@@ -314,7 +315,7 @@ class CheckpointCopy:
         for segment in list_segments(record, missing):
             start = max(missing.start, segment.offset)
             lost = OutputRange(rank, start, min(missing.end, segment.offset + segment.size))
-            is_accepted = self._context.config.accept_lost_output
+            is_accepted = is_loss_accepted(self._context, record, segment.stored.key)
             if (segment.is_gap or (is_accepted and storage.is_lost(segment.stored))) and all(
                 other.is_gap for other in _filter_segments(archived, lost)
             ):

@@ -159,7 +159,7 @@ class ArchiveSchedule:
 
     def _may_apply_rollbacks(self, record: ControlRecord) -> bool:
         """That deletes archived milestones, so a launch with the URL must commit or finish."""
-        if record.outcome and record.outcome.state == "finished":
+        if record.outcome and record.outcome.get_launch_outcome().state == "finished":
             return True
         is_confirmed = self._url in record.archive.confirmed_urls
         return is_confirmed or self._has_committed_since_rollback(record)

@@ -11,11 +11,19 @@ from stepmark.coordinator.checkpoint.retention import append_checkpoint
 from stepmark.coordinator.checkpoint.sharing import SharingPlanner, collect_shares, matches_shares
 from stepmark.coordinator.checkpoint.upload_mode import MAX_GATED_SECONDS
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.errors import MismatchError
+from stepmark.coordinator.scheduling.launches import may_accept_lost_output
+from stepmark.errors import CorruptionError, MismatchError
 from stepmark.protocol.agent import AgentReport, Snapshot, Upload
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import Checkpoint, ControlRecord, Part, StoredObject, truncate_output
+from stepmark.quorum.record import (
+    Checkpoint,
+    ControlRecord,
+    ObjectKey,
+    Part,
+    StoredObject,
+    truncate_output,
+)
 
 
 class AttemptFailed(Exception):
@@ -116,7 +124,8 @@ class CheckpointAttempt:
                     is_compressed=prepared.is_compressed,
                 )
             )
-        self._check_earlier_objects(replace(record, outputs=outputs), storage)
+        self._check_reused_objects(record, storage)
+        accepted_lost_keys = self._check_output(replace(record, outputs=outputs))
         added = Checkpoint(
             snapshot.step,
             self._generation,
@@ -132,6 +141,7 @@ class CheckpointAttempt:
         return replace(
             append_checkpoint(self._context, record, added).adopt_fingerprints(added),
             outputs=outputs,
+            accepted_lost_keys=accepted_lost_keys,
             finished=False,
             running_generation=0 if snapshot.held else record.running_generation,
         )
@@ -183,14 +193,12 @@ class CheckpointAttempt:
         confirmation = HolderConfirmation(
             self._context, self._generation, self.number, self._list_objects()
         )
-        if not self._context.config.accept_lost_output:
-            confirmation.checks_output = True
-            confirmation.reads_output = self.uploads[0].snapshot.final
+        confirmation.checks_output = True
+        confirmation.reads_output = self.uploads[0].snapshot.final
         return confirmation
 
-    def _check_earlier_objects(self, record: ControlRecord, storage: StorageMap) -> None:
+    def _check_reused_objects(self, record: ControlRecord, storage: StorageMap) -> None:
         """Check what this attempt did not upload. A rewrite may have replaced it meanwhile."""
-        assert self.confirmation
         reusable = record.find_reusable_objects()
         for stored in self._list_objects():
             is_new = stored.key[:2] == (self._generation, self.number)
@@ -199,10 +207,23 @@ class CheckpointAttempt:
                     f"rank {stored.key.rank % record.world_size} "
                     "reused an object that was replaced or lost a fragment"
                 )
-        for segments in record.outputs.values():
-            for segment in segments:
+
+    def _check_output(self, record: ControlRecord) -> tuple[ObjectKey, ...]:
+        """Return the keys of the segments whose loss is accepted. All others must be readable."""
+        assert self.confirmation
+        segments = [segment for segments in record.outputs.values() for segment in segments]
+        accepted_keys = {s.stored.key for s in segments}.intersection(record.accepted_lost_keys)
+        for segment in segments:
+            if segment.stored.key in accepted_keys:
+                continue
+            try:
                 if problem := self.confirmation.find_output_problem(segment, record.node_names):
                     raise AttemptFailed(problem)
+            except (AttemptFailed, CorruptionError):
+                if not may_accept_lost_output(self._context, record):
+                    raise
+                accepted_keys.add(segment.stored.key)
+        return tuple(sorted(accepted_keys))
 
     def _is_own(self, upload: Upload | None) -> bool:
         expected = (self._generation, self.number)

@@ -61,7 +61,10 @@ class ConfirmationRound:
         """A node that lost its identity answers for it, as it does in a read."""
         successors = find_successors(record, self._context.registry.storage)
         self._excluded_nodes = excluded_nodes
+        accepted_keys = set(record.accepted_lost_keys)
         for stored in record.iterate_output_objects():
+            if stored.key in accepted_keys:
+                continue
             self._needed_counts[stored.key] = stored.data_count
             for fragment, holder in stored.list_fragments():
                 node_id = successors[holder].node_id if holder in successors else holder

@@ -14,6 +14,7 @@ from stepmark.coordinator.checkpoint.compaction import apply_merge, find_segment
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.scheduling.launches import is_loss_accepted
 from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import Holder, Rewrite
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
@@ -87,7 +88,7 @@ class Rewrites:
             for stored in record.iterate_output_objects()
             if redundancies[stored.key] < 0 and stored.holders and storage.is_lost(stored)
         }
-        ignored = lost_output if self._context.config.accept_lost_output else set()
+        ignored = {key for key in lost_output if is_loss_accepted(self._context, record, key)}
         self.redundancy = min(
             (r for k, r in redundancies.items() if k not in ignored), default=None
         )

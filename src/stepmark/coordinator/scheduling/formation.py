@@ -23,6 +23,7 @@ from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machi
 from stepmark.errors import MismatchError, StepmarkError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
+from stepmark.protocol.fingerprint import omit_libraries
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
@@ -107,13 +108,14 @@ class GroupFormation:
         evicted, history.evicted = history.evicted, set()
         recovers = is_recovery(self._context, record)
         accepted_changes = list_accepted_changes(self._context, record)
+        environment = omit_libraries(requirements.environment)  # References digest it.
         return {
             process_id: Assignment(
                 rank,
                 record.world_size,
                 {peer: addresses[peer] for peer in get_peer_ranks(rank, record.world_size)},
                 checkpoint.step if checkpoint else None,
-                requirements.environment,
+                environment,
                 fingerprint,
                 restart_worker=process_id in evicted,
                 checkpoint_generation=checkpoint.generation if checkpoint else None,

@@ -10,7 +10,7 @@ from collections.abc import Container
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.quorum.record import ControlRecord, has_majority
+from stepmark.quorum.record import ControlRecord, ObjectKey, has_majority
 
 
 def list_launcher_ids(context: CoordinatorContext) -> tuple[int, ...]:
@@ -33,6 +33,12 @@ def is_job_served(context: CoordinatorContext, record: ControlRecord) -> bool:
     registry = context.registry
     launch_ids = {report.info.launch_id for report in registry.repair_agents.values()}
     return bool(launch_ids) and _has_majority_of_launchers(context, record, launch_ids)
+
+
+def list_finished_launchers(record: ControlRecord) -> tuple[int, ...]:
+    """Return the launchers that may report `finished`."""
+    outcome = record.outcome
+    return outcome.get_original_launch_ids() if outcome and outcome.state == "finished" else ()
 
 
 def list_superseded_launchers(
@@ -78,6 +84,15 @@ def list_accepted_changes(context: CoordinatorContext, record: ControlRecord) ->
     if not is_launch_recorded(context, record):
         return context.config.allowed_changes
     return () if record.get_launch_checkpoint() else record.allowed_changes
+
+
+def may_accept_lost_output(context: CoordinatorContext, record: ControlRecord) -> bool:
+    """--accept-lost-output expires at the first commit of its launch, which records the loss."""
+    return context.config.accept_lost_output and not is_recovery(context, record)
+
+
+def is_loss_accepted(context: CoordinatorContext, record: ControlRecord, key: ObjectKey) -> bool:
+    return key in record.accepted_lost_keys or may_accept_lost_output(context, record)
 
 
 def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:

@@ -14,8 +14,11 @@ from stepmark.coordinator.scheduling.launches import is_launch_recorded, list_ac
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.fingerprint import (
     ARITHMETIC_SETTING,
+    LIBRARY_PREFIX,
     MIXED_ARITHMETIC,
+    omit_libraries,
     select_code_fingerprint,
+    select_libraries,
 )
 from stepmark.protocol.launch import LaunchRequirements, extract_options, inherit_options
 from stepmark.quorum.launch_options import LaunchOptions
@@ -112,7 +115,14 @@ def _choose_environment(
     fixed = {
         name: value for name, value in record.environment.items() if name not in allowed_changes
     }
-    return fixed | {name: value for name, value in common.items() if name in allowed_changes}
+    changed = {name: value for name, value in common.items() if name in allowed_changes}
+    # The ranks compare the libraries with the checkpoint's, so prefer the machines that have those.
+    libraries = select_libraries(record.environment)
+    count = sum(n for items, n in counts.items() if select_libraries(dict(items)) == libraries)
+    is_upgrade = any(LIBRARY_PREFIX + name in libraries for name in allowed_changes)
+    if is_upgrade or count < record.world_size:
+        libraries = select_libraries(common)
+    return omit_libraries(fixed | changed) | libraries
 
 
 def _may_change_arithmetic(record: ControlRecord, allowed_changes: Collection[str]) -> bool:
