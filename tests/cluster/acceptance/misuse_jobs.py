@@ -28,7 +28,7 @@ def catch_misuse(worker):
     attempt_call("state type", lambda: worker.steps(np.zeros(3), create_loader()))
     attempt_call("loader type", lambda: worker.steps({}, [1, 2]))
     first = None
-    for batch in worker.steps({}, create_loader()):
+    for batch in worker.steps({}, create_loader(), process_local=["first", "errors"]):
         first = first or batch
         if batch.step == 1:
             attempt_call("stale batch", lambda first=first: first.records)
