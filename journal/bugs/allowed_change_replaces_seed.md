@@ -1,4 +1,4 @@
-Status: open for a drawn value that is not named `seed`.
+Status: fixed by a refusal
 
 # Extending a job replaces a seed that it drew into the state
 
@@ -12,13 +12,16 @@ unchanged program was considered and not built: it misses a job that has never r
 later change of a setting that once came from the environment. A job that has resumed, as in the trial
 restore, is refused anyway, because its saved value differs from that process's initial one.
 
-**Fix, in part.** The resume prints each key that it replaces. If the key path has `seed` in it, the resume is refused until
+**Fix, in part in 0.4.0.** The resume prints each key that it replaces. If the key path has `seed` in it, the resume is refused until
 the job sets the saved value or `--allow-change state` confirms the new one. A drawn value under another name is still replaced.
 
 A prototype required that confirmation for every key. It refused the drawn value, and failed 24 tests of
 `test_changed_settings.py`, such as the documented change of a learning rate, so it was dropped.
 
-**Test.** `test_replacement_of_a_seed_needs_a_confirmation` in `tests/unit/state/test_shared_instances.py`. The script holds.
-`test_known_issues.py` shows the rest.
+**Cost in 0.4.0.** An intended change of a seed in `state` needs one more option.
 
-**Cost.** An intended change of a seed in `state` needs one more option.
+**Fix.** Every replacement needs `--allow-change state:KEY`, and the pattern for seeds is deleted. See [changed-programs.md](../changed-programs.md).
+
+**Cost.** An intended change of any value in `state` needs that option.
+
+**Test.** `test_drawn_value_is_refused_unless_its_own_key_is_named` and `test_drawn_value_that_is_set_to_the_saved_one_is_kept`.

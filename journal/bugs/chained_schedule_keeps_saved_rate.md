@@ -1,4 +1,4 @@
-Status: open
+Status: fixed by a refusal. Limit: a changed `LambdaLR` function at a nonzero rate.
 
 # Some changed schedules keep the saved rate until their next step
 
@@ -13,5 +13,8 @@ contributes to it or a warm-up is at its end. All later rates then derive from t
 A stored digest of the function's inputs [rescaled a finished warm-up](extension_rescales_finished_warmup.md) and
 [refused a correct job](constant_schedule_refused.md).
 
-**Tests.** `test_extended_chained_schedule_applies_at_the_first_step`, `test_extended_chained_cosine_schedule_has_a_positive_rate` and
-`test_changed_schedule_replaces_a_positive_rate`, which are expected to fail.
+**Fix.** A changed scheduler setting is refused by its key. A changed program whose scheduled rates are all 0 needs `--allow-change state`. See [changed-programs.md](../changed-programs.md).
+
+**Limit.** A function is not compared, so a saved nonzero rate applies until the next `scheduler.step()`, as in PyTorch.
+
+**Test.** `test_extended_chained_schedule_is_refused`. `test_changed_schedule_replaces_a_positive_rate` is expected to fail.

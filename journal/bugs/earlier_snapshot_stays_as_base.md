@@ -1,3 +1,5 @@
+Status: fixed for new checkpoints. Limit: earlier ones keep the text, so rotate the secret.
+
 # An upgraded job kept the arguments' text, and copied it to new archives
 
 **Found by** the fixer of secrets, a model, from a known issue. A job of 0.2.0 with `--api-key` was extended by six

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed by a refusal
 
 # Some new `milestones` give other rates than a new job has
 
@@ -12,4 +12,8 @@ another start keeps the saved rate for one step, and later rates differ too, as 
 
 **Attempt.** None.
 
-**Test.** `test_new_milestones_give_the_rates_of_a_new_job`, which is expected to fail.
+**Fix.** A changed entry of a scheduler's `state_dict` is refused by its key, whatever the options. See [changed-programs.md](../changed-programs.md).
+
+**Cost.** The loop must assign the new setting and rates.
+
+**Test.** `test_new_length_is_refused_whatever_the_options`, and `test_documented_extension_gives_the_rates_of_the_longer_schedule` for the remedy.

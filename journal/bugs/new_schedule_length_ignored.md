@@ -1,4 +1,4 @@
-Status: open
+Status: fixed by a refusal
 
 # Some schedules continue from the saved rate after a change of their length
 
@@ -11,4 +11,8 @@ returns to a `ConstantLR` with `total_iters=0`. A `StepLR` keeps its earlier dec
 
 **Attempt.** None.
 
-**Test.** `test_new_length_applies_to_other_schedules`, which is expected to fail.
+**Fix.** A changed entry of a scheduler's `state_dict` is refused by its key, whatever the options. See [changed-programs.md](../changed-programs.md).
+
+**Cost.** The loop must assign the new setting and rates.
+
+**Test.** `test_new_length_is_refused_whatever_the_options`, and `test_documented_extension_gives_the_rates_of_the_longer_schedule` for the remedy.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed by a refusal
 
 # After the upgrade, a validation loader repeats its first pass
 
@@ -10,6 +10,12 @@ Status: open
   oldest supported libraries, and was undone.
 - **Rejected.** Always assuming a pass: a job that was interrupted before its first evaluation resumes exactly without it.
   Searching for the number of passes of a shuffled loader takes one generation for each candidate.
-- **Why it stays.** If the repeated steps have no pass, or no draw after it, the checkpoint holds no evidence, and only a run
+- **Why no rule is exact.** If the repeated steps have no pass, or no draw after it, the checkpoint holds no evidence, and only a run
   from step 0 could count the passes. The user can repeat them before `worker.steps`, which is exact and tested.
-- **Test.** The cases with the mark `UNKNOWN_PASSES` in `tests/fixtures/test_stored_rules.py`, which are expected to fail.
+
+**Fix.** `state/compat/evidence.py` refuses state formats 1 to 3 if a listed loader is persistent, has an iterator or has a generator.
+The user repeats the passes, and adds `--allow-change release`.
+
+**Cost.** A job that was interrupted before its first pass needs the option too.
+
+**Test.** The tests of validation loaders in `tests/fixtures/test_stored_rules.py`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # A changed program repeats the side effects of a schedule at rate 0
 
@@ -11,10 +11,13 @@ Earlier releases made no such call.
 
 **Attempt.** A search of the function's inputs avoided the calls, but refused correct jobs.
 
-**Partial fix.** The schedule tester, a model, reproduced both effects in a job. The resume no longer calls a function whose
+**Partial fix in 0.4.0.** The schedule tester, a model, reproduced both effects in a job. The resume no longer calls a function whose
 closure, globals or instance directly name an object of `state`.
 
-**Cost.** An extension keeps such a function's rate of 0 until the next `scheduler.step()`, as earlier releases did.
+**Cost in 0.4.0.** An extension keeps such a function's rate of 0 until the next `scheduler.step()`, as earlier releases did.
 
-**Test.** `test_unrelated_change_at_rate_zero_keeps_all_rates`, and
-`test_unrelated_change_at_rate_zero_keeps_the_generator_of_a_partial`, which is expected to fail.
+**Fix.** A restore calls no schedule function. See [changed-programs.md](../changed-programs.md).
+
+**Cost.** Extending a schedule that ended at 0 needs `--allow-change state`.
+
+**Test.** `test_unrelated_change_at_rate_zero_keeps_the_generator_of_a_partial`.

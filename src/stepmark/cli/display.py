@@ -165,7 +165,7 @@ class ProgressDisplay:
         self._shown: JobStatus | None = None
         self._line_time = 0.0
         self._shown_variables: set[str] = set()
-        self._shown_losses: set[str] = set()
+        self._has_shown_losses = False
         self._shown_warnings: set[str] = set()
         self._status_lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         """A thread prints them: a paused reader must not block the supervision of the nodes."""
@@ -220,10 +220,9 @@ class ProgressDisplay:
         if is_finished and not self._shown_variables.issuperset(status.unsaved_variables):
             self._shown_variables.update(status.unsaved_variables)
             self._status_lines.put(format_unsaved_variables(status))
-        lost = [variable for variable in status.lost_variables if not variable.is_declared]
-        if not self._shown_losses.issuperset(names := [variable.name for variable in lost]):
-            self._shown_losses.update(names)
-            self._status_lines.put(format_lost_variables(lost))
+        if status.lost_variables and not self._has_shown_losses:
+            self._has_shown_losses = True
+            self._status_lines.put(format_lost_variables(status.lost_variables))
 
     def show_log_line(self, line: bytes) -> None:
         text = escape_controls(line.decode(errors="replace").rstrip("\r\n").rpartition("\r")[2])

@@ -127,6 +127,8 @@ def write_output(
             view.check_newest()
             if history:
                 history.check_record(view.record)
+            else:
+                warn_of_lost_variables(view.record.lost_variables)
             if rank is not None and view.record.world_size:
                 view.check_rank(rank)
             ranks = range(view.record.world_size) if rank is None else (rank,)

@@ -238,7 +238,7 @@ class LostVariable(Struct, frozen=True):
     name: str
     step: int
     is_declared: bool = False
-    """The job's newest code lists it in process_local."""
+    """Under release 0.3.0 or 0.4.0, the job has since listed it in process_local."""
 
 
 class Location(NamedTuple):

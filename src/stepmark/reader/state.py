@@ -1,10 +1,12 @@
 """Reads a rank's state from a checkpoint."""
 
 import os
+import warnings
 from contextlib import closing
 from typing import Any
 
 from stepmark.parts.layout import split_part
+from stepmark.protocol.lost_variables import describe_lost_variables
 from stepmark.reader.archive import open_location
 from stepmark.reader.job import Job
 from stepmark.reader.modules import UnwrappingBuilder
@@ -43,4 +45,6 @@ def load_state(
     states are whole, and a module's keys lack the prefixes of DDP and `torch.compile`.
     """
     with closing(open_location(run_dir)) as job:
+        if lost_variables := job.get_view().record.lost_variables:
+            warnings.warn(describe_lost_variables(lost_variables), stacklevel=2)
         return (read_merged_state if merge else read_rank_state)(job, rank, step)

@@ -8,6 +8,8 @@ import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
+from stepmark.state.compat.evidence import RELEASE_CHANGE, check_evidence, list_created_arrays
+from stepmark.state.compat.variables import SavedVariables
 from stepmark.state.digests import (
     DIGEST_VERSION,
     DeferBlocks,
@@ -17,14 +19,14 @@ from stepmark.state.digests import (
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.library_settings import LibrarySettings, Settings
 from stepmark.state.snapshot.capture import Capture, describe_state
+from stepmark.state.snapshot.consent import Consent
 from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.format import Structure, get_version
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.named_code import NamedCodeFinder
 from stepmark.state.snapshot.origins import Origins, Target, name_code
 from stepmark.state.snapshot.paths import index_paths
-from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
-from stepmark.state.snapshot.saved_variables import SavedVariables
+from stepmark.state.snapshot.restore import StateRestore
 from stepmark.state.torch.callables import (
     check_callables,
     describe_callables,
@@ -40,7 +42,6 @@ from stepmark.state.torch.data_loaders import (
 )
 from stepmark.state.torch.gradient_flags import GradientFlags
 from stepmark.state.torch.optimizer_layouts import OptimizerLayouts
-from stepmark.state.torch.schedulers import LambdaSchedules
 from stepmark.state.torch.training_state import TrainingState
 from stepmark.state.variables.attribute_resets import AttributeResets
 from stepmark.state.variables.block_users import BlockUsers
@@ -96,7 +97,10 @@ class LoopState:
         accepted_changes: Collection[str] = (),
         loop_module: str = "",
     ) -> None:
-        self._is_state_confirmed = STATE_CHANGE in accepted_changes
+        self._consent = Consent(accepted_changes)
+        self._is_release_accepted = RELEASE_CHANGE in accepted_changes
+        self._earlier_arrays: list[str] | None = None
+        """None unless the restored snapshot needs `check_earlier_format`."""
         self.declarations = declarations
         self.changed_names: list[str] = []
         self.lost_names: list[str] = []
@@ -111,7 +115,6 @@ class LoopState:
         self._job = job
         self._gradient_flags = GradientFlags(origins.objects)
         self._optimizer_layouts = OptimizerLayouts(origins.objects)
-        self._schedules = LambdaSchedules(origins.objects)
         self._check = VariableCheck(state, origins, _add_loop_package(job, loop_module))
         self._saved_check = self._check
         """The one that computes the digests of the restored snapshot's version."""
@@ -141,33 +144,26 @@ class LoopState:
             self._saved_check.record_digests(origins.target.graph)
             origins.objects |= name_code(self._saved_check.job_code.values())
         self._check.record_initial_contents(origins.target.graph)
-        saved_variables = SavedVariables(self._check.scopes.list_variables(), self.declarations)
+        saved_variables = SavedVariables(
+            self._check.scopes.list_variables(), self.declarations, origins.objects
+        )
         restore = StateRestore(
             self._state,
             buffer,
             thread_count,
             self._origins,
             saved_variables,
-            self._is_state_confirmed,
+            self._consent,
             self._match_variables,
         )
         structure = restore.structure
         if structure.program != origins.program:
-            self._schedules.replace_zero_rates(origins.objects)
-            restore.replaced_keys += self._gradient_flags.apply_changes(
-                structure, origins.objects, self._is_state_confirmed
-            )
-        if restore.replaced_keys:
-            print(
-                "the changed arguments or code replace the saved value of "
-                f"{_list_names(map(repr, restore.replaced_keys))}. If the job draws one at "
-                "random, assign it in the first step instead",
-                file=sys.stderr,
-            )
+            self._gradient_flags.apply_changes(structure, origins.objects, self._consent)
+        if get_version(buffer) <= RELEASED_VERSION and not self._is_release_accepted:
+            self._earlier_arrays = list_created_arrays(structure)
         graph = self._read_state().graph
         self._check.record_digests(graph)
         self._resets = AttributeResets(origins.attributes, graph)
-        saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables, self._placeholders = structure.callables, restore.placeholders
         self._saved_settings = structure.library_settings
         self._omitted_names = set(structure.omitted_names)
@@ -175,7 +171,9 @@ class LoopState:
         self._started_loaders = structure.started_loaders
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
-            self._training_state = None if self._is_state_confirmed else TrainingState(graph)
+            self._training_state = (
+                None if self._consent.keeps_saved_values else TrainingState(graph)
+            )
         self.lost_names += [
             n for n in structure.changed_names if not self.declarations.covers_name(n)
         ]
@@ -187,6 +185,11 @@ class LoopState:
             # traces that the digests of release 0.3.0 cover, such as a SQLite connection's cursor.
             self._saved_check.record_digests(graph)
         return restore.cursor
+
+    def check_earlier_format(self, are_arrays_verified: bool) -> None:
+        """Call it at the first request of a batch."""
+        if self._earlier_arrays is not None:
+            check_evidence(self._loaders, [] if are_arrays_verified else self._earlier_arrays)
 
     def wrap_batches(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:
         """Return the iterator that Worker.steps hands to the loop."""
@@ -290,7 +293,7 @@ class LoopState:
     def _match_variables(self, structure: Structure) -> None:
         origins = self._origins
         import_submodules(structure.nodes, self._check.job_code.values())
-        if not self._is_state_confirmed and structure.program != origins.program:
+        if not self._consent.keeps_saved_values and structure.program != origins.program:
             check_positions(structure, self._variable_origins, origins)
 
     def _announce_placeholders(self, structure: Structure) -> set[str]:

@@ -13,8 +13,14 @@ def check_lost_variables(session: Session, state: LoopState) -> None:
     assignment, declarations = session.assignment, state.declarations
     if assignment.start_step is None:
         return
-    recorded_names = (n for n in assignment.lost_variables if not declarations.covers_name(n))
-    names = sorted(set[str]().union(*session.run_all_gather([*state.lost_names, *recorded_names])))
+    if assignment.lost_variables:
+        raise UsageError(
+            f"cannot resume from step {session.step}: a recovery of release 0.3.0 lost the value "
+            f"of {join_names(assignment.lost_variables)}, so this job's results may be wrong. "
+            "Start a new job; stepmark.load_state returns the saved state. If no result depends "
+            "on these variables, list them in process_local and finish with release 0.4.0"
+        )
+    names = sorted(set[str]().union(*session.run_all_gather(state.lost_names)))
     if names:
         raise UsageError(
             f"cannot resume from step {session.step}: {REFUSAL_REASON} {join_names(names)}. "

@@ -15,7 +15,7 @@ from stepmark.protocol.text import join_names
 from stepmark.protocol.worker import ReferenceDigests
 from stepmark.state.digests import DIGEST_VERSION
 from stepmark.state.loop_state import LoopState
-from stepmark.state.snapshot.restore import STATE_CHANGE
+from stepmark.state.snapshot.consent import STATE_CHANGE
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.digests import (
     MANIFEST_KEY_GROUPS,
@@ -127,6 +127,10 @@ class ReplayCheck:
 
     def check_restored_state(self) -> None:
         """Call it at the first request of a batch. The checkpoint has that code's effect."""
+        is_compared = any(entry.state for entry in self.reference_steps.values())
+        self._state.check_earlier_format(
+            self._session.machine.is_at_end() or (is_compared and not self._is_program_changed)
+        )
         if (restored := self._restored_digests) is None:
             return
         current, self._restored_digests = self._digest_state(), None

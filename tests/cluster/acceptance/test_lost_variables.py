@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+import stepmark
 from tests.cluster.acceptance.support import JOB_DIRECTORY, ControlledJob
 from tests.cluster.harness import Cluster, read_command_output, run_command
 from tests.fixtures.create_fixtures import FIXTURE_DIRECTORY
@@ -93,25 +94,32 @@ def test_recovery_after_the_last_checkpoint_is_refused(job, options):
     assert f"cannot resume from step 8: {REFUSAL}" in job.cluster.wait(1).read_log()
 
 
-def test_loss_that_release_0_3_0_recorded_is_reported_and_must_be_declared(job, tmp_path):
+def test_loss_that_release_0_3_0_recorded_is_reported_and_refused(job, tmp_path):
     archive = extract_fixture("release-0.3.0-lost-variable.tar.xz", tmp_path) / "archive"
     options = {"target": f"{FIXTURE_DIRECTORY}/stored_lost_job.py:train", "workers": 1}
     options["allow_change"] = [*MACHINE_SETTINGS, "code", "args"]
     recorded = [{"name": "start", "step": 4, "is_declared": False}]
     loss = "a recovery lost the value of start (at step 4)"
     log = job.run(exit_code=1, from_archive=archive, **options)
-    assert "no checkpoint holds the value of start" in log
+    refusal = "a recovery of release 0.3.0 lost the value of start"
+    assert refusal in log
 
     status = read_command_output("status", "--dir", job.cluster.run_dir).decode()
     assert f"\nwarning: {loss}\n" in status
     assert job.read_json("verify")["lost_variables"] == recorded
-    for command in (["verify"], ["export", tmp_path / "export"], ["archive", tmp_path / "copy"]):
+    for command in (
+        ["verify"],
+        ["output"],
+        ["export", tmp_path / "export"],
+        ["archive", tmp_path / "copy"],
+    ):
         assert loss in job.call(*command).stderr.decode()
     manifest = json.loads((tmp_path / "export" / "manifest.json").read_text())
     assert manifest["lost_variables"] == recorded
 
-    job.run("start", **options)
-    assert job.read_json("status")["lost_variables"] == [recorded[0] | {"is_declared": True}]
+    with pytest.warns(UserWarning, match="a recovery lost the value of start"):
+        assert stepmark.load_state(archive) == {"total": sum(range(8))}
+    assert refusal in job.run("start", exit_code=1, **options)
 
 
 LATE_LOCAL_SOURCE = """

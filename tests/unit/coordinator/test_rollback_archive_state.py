@@ -107,16 +107,17 @@ def test_copy_before_a_rollback_in_format_version_3_is_required(step, unix_time)
     assert decode_published_sequence("archive", step, unix_time) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade_refuses_new_archive_url")
-def test_new_url_after_an_unarchived_rollback_in_format_version_3_requires_no_copy():
-    assert decode_published_sequence("new", 40, 3.0) == 0
+def test_new_url_after_an_unarchived_rollback_in_format_version_3_needs_another_url():
+    archive = ArchiveState(url="new", published_sequence=decode_published_sequence("new", 40, 3.0))
+    record = ControlRecord(7, Version(2, 9), 1, (), archive=archive)
+    assert create_schedule("new", 4).update_record(record, 0.0).archive.published_sequence == 1
+    assert create_schedule("other", 4).update_record(record, 0.0).archive.published_sequence == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="early_import_cannot_continue_archive"
-)
-def test_job_that_release_0_1_0_imported_may_continue_its_archive():
+def test_job_that_release_0_1_0_imported_is_told_to_use_another_archive():
     archived = ControlRecord(6, Version(1, 9), 1, (), checkpoints=(Checkpoint(20, 1, 1, 1.0, ()),))
     record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=(Checkpoint(40, 1, 1, 2.0, ()),))
     owner = ArchiveOwner(archived.job_id, compute_origin(archived))
-    assert not owner.find_refusal(replace(record, archive_url="archive"), "archive")
+    assert "another --archive" in owner.find_refusal(
+        replace(record, archive_url="archive"), "archive"
+    )

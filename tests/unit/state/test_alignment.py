@@ -7,8 +7,15 @@ import pytest
 import torch
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
+from stepmark.errors import MismatchError
 from stepmark.state.snapshot import capture
-from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
+from tests.unit.state.helpers import (
+    check_job,
+    create_loop_state,
+    restore_copy,
+    take_snapshot,
+    write_snapshot,
+)
 
 VIEWS = {
     "rows": lambda base: list(base[0]),
@@ -99,6 +106,22 @@ def test_version_3_view_is_restored_in_place(version_3_layout):
     matrix = torch.zeros(3, 16)
     restore_copy([torch.ones(3, 16)[:, 1:11]], [matrix[:, 1:11]])
     assert matrix.tolist() == [[0] + [1] * 10 + [0] * 5] * 3
+
+
+def test_version_3_view_that_no_step_verifies_is_refused(version_3_layout, monkeypatch):
+    def restore_view(accepted_changes=()):
+        resumed = create_loop_state({"weights": torch.zeros(4)}, accepted_changes=accepted_changes)
+        resumed.restore_snapshot(snapshot, 1)
+        return resumed
+
+    monkeypatch.setattr("stepmark.state.snapshot.format.VERSION", 3)
+    loop_state = create_loop_state(state := {"weights": torch.zeros(4)})
+    state |= {"view": torch.ones(16)[1:], "ids": np.arange(9)[1:]}
+    snapshot = write_snapshot(loop_state)
+    with pytest.raises(MismatchError, match=r"of state key 'view', and .*--allow-change release"):
+        restore_view().check_earlier_format(are_arrays_verified=False)
+    restore_view().check_earlier_format(are_arrays_verified=True)
+    restore_view(["release"]).check_earlier_format(are_arrays_verified=False)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/released_views_lack_alignment.md")

@@ -1,4 +1,4 @@
-"""An extended LambdaLR that ended at rate 0 has its new rate at the first resumed step."""
+"""A restore never calls the function of a LambdaLR, and a saved rate of 0 needs an option."""
 
 import copy
 import random
@@ -8,10 +8,12 @@ from functools import partial
 import numpy as np
 import pytest
 
+from stepmark.errors import MismatchError
 from tests.unit.state.helpers import LocalWorker
 
 torch = pytest.importorskip("torch")
 schedulers = torch.optim.lr_scheduler
+ZERO_RATE_REFUSAL = r"'optimizer' has the saved learning rate 0.*--allow-change state"
 
 
 class Decay:
@@ -66,6 +68,11 @@ VARIABLE_SCHEDULES = {
 }
 
 
+def create_worker(step_count, kill_steps):
+    """The state_dict of a scheduler has the attributes of its callable, such as the arguments."""
+    return LocalWorker(step_count, kill_steps, "", ["state", "state:scheduler/lr_lambdas"])
+
+
 def list_rates(worker, create_function, new_step_count, is_sequential=False, is_tensor=False):
     """Each resume has another program, whose schedule has `new_step_count` steps instead of 2."""
     is_resumed = worker.generation > 1
@@ -92,20 +99,21 @@ def list_rates(worker, create_function, new_step_count, is_sequential=False, is_
 
 @pytest.mark.parametrize("is_tensor", [False, True])
 @pytest.mark.parametrize("name", CONSTANT_SCHEDULES)
-def test_extended_schedule_applies_at_the_first_step(name, is_tensor):
-    worker = LocalWorker(4, [2, 3])
-    rates = worker.run_job(list_rates, CONSTANT_SCHEDULES[name], 4, False, is_tensor)
-    assert rates == [1, 0.5, 0.5, 0.25]
+def test_extension_at_rate_zero_is_refused_until_confirmed(name, is_tensor):
+    arguments = list_rates, CONSTANT_SCHEDULES[name], 4, False, is_tensor
+    with pytest.raises(MismatchError, match=ZERO_RATE_REFUSAL):
+        LocalWorker(4, [2], accepted_changes=["state:scheduler"]).run_job(*arguments)
+    assert create_worker(4, [2, 3]).run_job(*arguments) == [1, 0.5, 0, 0.25]
 
 
-def test_extended_part_of_a_sequential_schedule_applies_at_the_first_step():
-    rates = LocalWorker(5, [3, 4]).run_job(list_rates, CONSTANT_SCHEDULES["partial"], 4, True)
-    assert rates == [0, 1, 0.5, 0.5, 0.25]
+def test_extended_part_of_a_sequential_schedule_is_refused():
+    with pytest.raises(MismatchError, match=ZERO_RATE_REFUSAL):
+        LocalWorker(5, [3, 4]).run_job(list_rates, CONSTANT_SCHEDULES["partial"], 4, True)
 
 
 @pytest.mark.parametrize("name", VARIABLE_SCHEDULES)
 def test_changed_function_of_variable_inputs_keeps_the_saved_rate(name):
-    worker = LocalWorker(3, [2])
+    worker = create_worker(3, [2])
     expected = LocalWorker(3).run_job(list_rates, VARIABLE_SCHEDULES[name], 2)
     assert worker.run_job(list_rates, VARIABLE_SCHEDULES[name], 4) == expected
 
@@ -113,7 +121,7 @@ def test_changed_function_of_variable_inputs_keeps_the_saved_rate(name):
 @pytest.mark.parametrize("schedule", [*CONSTANT_SCHEDULES.values(), *VARIABLE_SCHEDULES.values()])
 def test_unrelated_change_keeps_all_rates(schedule):
     expected = LocalWorker(4).run_job(list_rates, schedule, 2)
-    assert LocalWorker(4, [1, 2]).run_job(list_rates, schedule, 2) == expected
+    assert create_worker(4, [1, 2]).run_job(list_rates, schedule, 2) == expected
 
 
 @pytest.mark.parametrize("source", ["process_local", "state", "base_lrs", "last_epoch"])
@@ -140,8 +148,7 @@ def test_unrelated_change_keeps_a_rate_whose_input_has_changed_since(source):
     assert LocalWorker(3, [2]).run_job(train) == LocalWorker(3).run_job(train)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
-def test_extended_chained_schedule_applies_at_the_first_step():
+def test_extended_chained_schedule_is_refused():
     def train(worker):
         worker.program, step_count = str(worker.generation), 2 * worker.generation
         optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
@@ -153,7 +160,8 @@ def test_extended_chained_schedule_applies_at_the_first_step():
             scheduler.step()
         return state["rate"]
 
-    assert LocalWorker(3, [2]).run_job(train) == 0.25
+    with pytest.raises(MismatchError, match=ZERO_RATE_REFUSAL):
+        LocalWorker(3, [2]).run_job(train)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
@@ -161,18 +169,12 @@ def test_changed_schedule_replaces_a_positive_rate():
     assert LocalWorker(2, [1]).run_job(list_rates, CONSTANT_SCHEDULES["partial"], 4) == [1, 0.75]
 
 
-SIDE_EFFECT_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="zero_rate_probe_has_side_effects"
-)
-
-
-@SIDE_EFFECT_MARK
 def test_unrelated_change_at_rate_zero_keeps_the_generator_of_a_partial():
     def create_function(_arguments, state):
         return partial(lambda generator, step: (step != 2) * generator.random(), state["rng"])
 
     expected = LocalWorker(4).run_job(list_rates, create_function, 2)
-    assert LocalWorker(4, [2]).run_job(list_rates, create_function, 2) == expected
+    assert create_worker(4, [2]).run_job(list_rates, create_function, 2) == expected
 
 
 @pytest.mark.parametrize("name", VARIABLE_SCHEDULES)
@@ -189,39 +191,14 @@ def test_unrelated_change_at_rate_zero_keeps_all_rates(name):
 
     expected = LocalWorker(4).run_job(list_rates, create_function, 2)
     assert expected[2] == 0
-    assert LocalWorker(4, [2]).run_job(list_rates, create_function, 2) == expected
+    assert create_worker(4, [2]).run_job(list_rates, create_function, 2) == expected
 
 
-def test_extended_schedule_can_read_a_process_local_constant():
-    def train(worker):
-        worker.program, step_count = str(worker.generation), 2 * worker.generation
-        context = Namespace(size=1)
-        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
-        scheduler = schedulers.LambdaLR(optimizer, lambda s: 1 - s / (step_count * context.size))
-        state = {"optimizer": optimizer, "scheduler": scheduler}
-        batches = worker.steps(state, process_local=["context"])
-        first_rate = optimizer.param_groups[0]["lr"]
-        for _ in batches:
-            optimizer.step()
-            scheduler.step()
-        return first_rate
-
-    assert LocalWorker(3, [2]).run_job(train) == 0.5
-
-
-@pytest.mark.parametrize(
-    "create_warmup",
-    [
-        lambda optimizer, length: schedulers.LambdaLR(optimizer, lambda s: min(1, s / length)),
-        lambda optimizer, length: schedulers.LinearLR(optimizer, 0.5, total_iters=length),
-        lambda optimizer, length: schedulers.ConstantLR(optimizer, 0.5, total_iters=length),
-    ],
-)
-def test_extension_keeps_the_rate_of_a_finished_warmup(create_warmup):
+def test_extension_keeps_the_rate_of_a_finished_warmup():
     def train(worker):
         worker.program, warmup_steps = str(worker.generation), 2 * worker.generation
         optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
-        warmup = create_warmup(optimizer, warmup_steps)
+        warmup = schedulers.LambdaLR(optimizer, lambda step: min(1, step / warmup_steps))
         for step in worker.steps({"optimizer": optimizer, "warmup": warmup}):
             optimizer.step()
             if step < warmup_steps:
@@ -231,6 +208,7 @@ def test_extension_keeps_the_rate_of_a_finished_warmup(create_warmup):
     assert LocalWorker(6, [5]).run_job(train) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
-def test_extended_schedule_that_reads_state_applies_at_the_first_step():
-    assert LocalWorker(4, [2]).run_job(list_rates, read_state_setting, 4) == [1, 0.5, 0.5, 0.25]
+def test_extended_schedule_that_reads_state_is_refused():
+    worker = LocalWorker(4, [2], accepted_changes=["state:settings"])
+    with pytest.raises(MismatchError, match=ZERO_RATE_REFUSAL):
+        worker.run_job(list_rates, read_state_setting, 4)

@@ -1,8 +1,9 @@
-"""A changed argument reaches the state at any size, or the resume is refused."""
+"""A changed argument replaces a saved value, at any size, only with an option that names it."""
 
 import collections
 import enum
 import pathlib
+import shlex
 import types
 from functools import partial
 
@@ -13,21 +14,49 @@ from hypothesis import strategies as st
 
 from stepmark.errors import MismatchError
 from stepmark.state.torch.gradient_flags import GradientFlags
-from tests.unit.state.helpers import LocalWorker, track_state, write_snapshot
+from tests.unit.state.helpers import LocalWorker, create_loop_state, track_state, write_snapshot
 from tests.unit.state.test_packing import VALUES
 
 torch = pytest.importorskip("torch")
 schedulers = torch.optim.lr_scheduler
 
 
-def run_with_change(train, old, new, kill_steps=(1, 2), step_count=3):
+def follow_refusals(resume, is_refused=True):
+    """Call `resume` with the options that its refusals print, until it succeeds."""
+    accepted_changes = []
+    while True:
+        try:
+            result = resume(accepted_changes)
+        except MismatchError as error:
+            options = shlex.split(str(error).partition("To replace the saved value, add")[2])[1::2]
+            if set(options) <= set(accepted_changes):
+                raise
+            accepted_changes += options
+        else:
+            assert is_refused in (None, bool(accepted_changes))
+            return result
+
+
+def restore_changed_state(state, snapshot, is_refused=True):
+    def resume(accepted_changes):
+        options = {"save_variables": False, "accepted_changes": [*accepted_changes, "state"]}
+        create_loop_state(state, "new", **options).restore_snapshot(snapshot, 1)
+
+    follow_refusals(resume, is_refused)
+
+
+def run_with_change(train, old, new, kill_steps=(1, 2), step_count=3, is_refused=True, accepted=()):
     """Run `train` with the argument `old`, and resume it with `new` after each of `kill_steps`."""
 
     def run_generation(worker):
         worker.program = "old" if worker.generation == 1 else "new"
         return train(worker, old if worker.generation == 1 else new)
 
-    return LocalWorker(step_count, kill_steps).run_job(run_generation)
+    def resume(accepted_changes):
+        worker = LocalWorker(step_count, kill_steps, "", [*accepted, *accepted_changes])
+        return worker.run_job(run_generation)
+
+    return follow_refusals(resume, is_refused)
 
 
 @pytest.mark.parametrize("item_count", [10, 997, 2000])
@@ -52,7 +81,7 @@ def test_new_rate_beside_65536_other_scalars_is_applied():
             state["table"][-1][-1] += 1
         return optimizer.param_groups[0]["lr"], state["table"][-1][-1]
 
-    assert run_with_change(train, 0.1, 0.5) == (0.5, 3)
+    assert run_with_change(train, 0.1, 0.5, accepted=["state"]) == (0.5, 3)
 
 
 Mode = enum.Enum("Mode", ["FAST", "EXACT"])
@@ -94,7 +123,7 @@ def test_any_plain_value_that_no_step_changed_is_replaced(old, new, padding_coun
     loop_state = track_state(state, "old")
     state[0] += 1
     snapshot, resumed = write_snapshot(loop_state), [0, new, *range(padding_count)]
-    track_state(resumed, "new").restore_snapshot(snapshot, 1)
+    restore_changed_state(resumed, snapshot, None)
     assert describe_value(resumed[:2]) == expected
 
 
@@ -103,7 +132,7 @@ def test_key_with_the_prefix_of_a_replaced_key_is_restored():
     loop_state = track_state(state, "old")
     state["best_scores"][0] = 1
     state["best"] = state["best_scores"]
-    track_state(resumed, "new").restore_snapshot(write_snapshot(loop_state), 1)
+    restore_changed_state(resumed, write_snapshot(loop_state))
     assert resumed == {"best": None, "best_scores": [1]}
 
 
@@ -115,7 +144,7 @@ def test_key_that_changed_code_adds_keeps_its_initial_value():
                 total += 1
         return {key: total[0] for key, total in state.items()}
 
-    assert run_with_change(train, "a", "ab") == {"a": 3, "b": 2}
+    assert run_with_change(train, "a", "ab", is_refused=False) == {"a": 3, "b": 2}
 
 
 @pytest.mark.parametrize("item_count", [3, 2000])
@@ -144,7 +173,7 @@ def test_new_value_of_an_attribute_that_steps_changed_is_refused_and_the_advice_
         MismatchError, match=r"'model<attributes>/options/scale' at 8.*inside the loop"
     ):
         run_with_change(train, (1, None), (8, None))
-    assert run_with_change(train, (1, None), (1, 8)) == 2
+    assert run_with_change(train, (1, None), (1, 8), is_refused=False) == 2
 
 
 def create_sequential_schedule(optimizer):
@@ -182,53 +211,46 @@ def list_rates(worker, create_scheduler, rate, scale=1, halves_rate=False):
 
 
 @pytest.mark.parametrize("change_step", [2, 6])
-@pytest.mark.parametrize("create_scheduler", [create_lambda_schedule, create_transformers_schedule])
-def test_new_rate_under_a_lambda_schedule_applies_at_once(create_scheduler, change_step):
-    def train(worker, rate):
-        return list_rates(worker, create_scheduler, rate)
-
-    old, new = (LocalWorker(12).run_job(train, rate) for rate in (0.1, 0.5))
-    rates = run_with_change(train, 0.1, 0.5, [change_step, change_step + 1, 9], 12)
-    assert rates == old[:change_step] + new[change_step:]
-
-
-@pytest.mark.parametrize("change_step", [2, 6])
 @pytest.mark.parametrize(
     ("create_scheduler", "halves_rate"),
     [
         (create_sequential_schedule, False),
         (create_linear_and_cosine_schedule, False),
         (create_lambda_schedule, True),
+        (create_lambda_schedule, False),
+        (create_transformers_schedule, False),
     ],
 )
-def test_new_rate_under_another_schedule_is_refused_and_the_advice_works(
+def test_new_rate_under_a_schedule_is_refused_and_the_advice_works(
     create_scheduler, halves_rate, change_step
 ):
     def train(worker, arguments):
         return list_rates(worker, create_scheduler, *arguments, halves_rate)
 
     kill_steps = [change_step, change_step + 1, 9]
-    with pytest.raises(MismatchError, match=r"multiply each group's lr before optimizer\.step"):
+    with pytest.raises(
+        MismatchError, match=r"scheduler setting 'optimizer/param_groups.*inside the loop"
+    ):
         run_with_change(train, (0.1, 1), (0.5, 1), kill_steps, 12)
     old = LocalWorker(12).run_job(train, (0.1, 1))
     expected = old[:change_step] + [5 * rate for rate in old[change_step:]]
-    assert run_with_change(train, (0.1, 1), (0.1, 5), kill_steps, 12) == expected
+    assert run_with_change(train, (0.1, 1), (0.1, 5), kill_steps, 12, False) == expected
 
 
-@pytest.mark.parametrize("assigns_rate", [True, False])
-def test_extended_lambda_schedule_applies_at_once(assigns_rate):
-    def train(worker, step_count):
+def test_loop_can_assign_the_first_rate_of_an_extended_lambda_schedule():
+    def train(worker):
+        worker.program, step_count = str(worker.generation), 2 * worker.generation
         optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
         scheduler = schedulers.LambdaLR(optimizer, lambda step: 1 - step / step_count)
         for _ in worker.steps(state := {"optimizer": optimizer, "scheduler": scheduler}):
-            if assigns_rate:
+            if scheduler.last_epoch == 2:
                 optimizer.param_groups[0]["lr"] = 1 - scheduler.last_epoch / step_count
             state["rate"] = optimizer.param_groups[0]["lr"]
             optimizer.step()
             scheduler.step()
         return state["rate"]
 
-    assert run_with_change(train, 2, 4, [2], 3) == 0.5
+    assert LocalWorker(3, [2], "", ["state"]).run_job(train) == 0.5
 
 
 def test_unrelated_change_keeps_the_rate_of_a_schedule_that_reads_the_state():
@@ -243,18 +265,21 @@ def test_unrelated_change_keeps_the_rate_of_a_schedule_that_reads_the_state():
             state["token_count"] += 1
         return state["rate"]
 
-    assert run_with_change(train, 1, 2, [1], 2) == LocalWorker(2).run_job(train, 1)
+    assert run_with_change(train, 1, 2, [1], 2, False, ["state"]) == LocalWorker(2).run_job(
+        train, 1
+    )
 
 
 @pytest.mark.parametrize("wrapper", ["accelerate", "zero"])
-def test_new_rate_under_a_lambda_schedule_reaches_a_wrapped_optimizer(wrapper, request):
+def test_new_rate_of_a_wrapped_optimizer_is_refused_and_the_advice_works(wrapper, request):
     if wrapper == "zero":
         torch.distributed.init_process_group(
             "gloo", store=torch.distributed.HashStore(), rank=0, world_size=1
         )
         request.addfinalizer(torch.distributed.destroy_process_group)
 
-    def train(worker, rate):
+    def train(worker, rates):
+        rate, later_rate = rates
         weight = torch.nn.Parameter(torch.zeros((), dtype=torch.float64))
         if wrapper == "zero":
             zero_class = pytest.importorskip("torch.distributed.optim").ZeroRedundancyOptimizer
@@ -262,12 +287,16 @@ def test_new_rate_under_a_lambda_schedule_reaches_a_wrapped_optimizer(wrapper, r
         else:
             optimizer = torch.optim.SGD([weight], rate)
         scheduler = schedulers.LambdaLR(optimizer, lambda step: 1 - step / 8)
+        inner = scheduler
         if wrapper == "accelerate":
             accelerator = pytest.importorskip("accelerate").Accelerator(cpu=True)
             request.addfinalizer(partial(accelerator.state._reset_state, True))
             optimizer, scheduler = accelerator.prepare(optimizer, scheduler)
         state = {"weight": weight, "optimizer": optimizer, "scheduler": scheduler, "updates": []}
-        for _ in worker.steps(state, save_variables=False):
+        for step in worker.steps(state, save_variables=False):
+            if step == 3:
+                inner.base_lrs = [later_rate]
+                optimizer.param_groups[0]["lr"] = later_rate * inner.lr_lambdas[0](inner.last_epoch)
             weight.grad = -torch.ones_like(weight.detach().zero_())
             optimizer.step()
             scheduler.step()
@@ -275,12 +304,14 @@ def test_new_rate_under_a_lambda_schedule_reaches_a_wrapped_optimizer(wrapper, r
         return state["updates"]
 
     expected = [rate * (1 - step / 8) for step, rate in enumerate([1, 1, 1, 4, 4, 4])]
-    assert run_with_change(train, 1.0, 4.0, [3, 4], 6) == expected
+    with pytest.raises(MismatchError, match="scheduler setting"):
+        run_with_change(train, (1.0, 1.0), (4.0, 4.0), [3, 4], 6)
+    assert run_with_change(train, (1.0, 1.0), (1.0, 4.0), [3, 4], 6, False) == expected
 
 
 @pytest.mark.parametrize("keeps_gradients", [False, True])
 @pytest.mark.parametrize("is_trained", [False, True])
-def test_changed_program_freezes_or_unfreezes_a_parameter(is_trained, keeps_gradients, capsys):
+def test_changed_program_freezes_or_unfreezes_a_parameter(is_trained, keeps_gradients):
     def train(worker, is_trained):
         model = torch.nn.ParameterList(torch.zeros(()) for _ in range(3))
         model[0].requires_grad_(is_trained)
@@ -295,7 +326,6 @@ def test_changed_program_freezes_or_unfreezes_a_parameter(is_trained, keeps_grad
 
     first = (2, True) if is_trained else (1, False)
     assert run_with_change(train, not is_trained, is_trained) == [first, (0, False), (3, True)]
-    assert "requires_grad" in capsys.readouterr().err
 
 
 def test_changed_program_puts_a_module_into_evaluation_mode():
@@ -351,7 +381,7 @@ def test_other_parameter_groups_are_refused(old_groups, new_groups, trained, is_
     ],
 )
 def test_groups_may_lose_frozen_parameters_and_grow_in_a_step(old, new, expected):
-    assert run_with_change(train_layers, old, new) == expected
+    assert run_with_change(train_layers, old, new, is_refused=old != new) == expected
 
 
 @pytest.mark.parametrize("new", [([[0, 1]], [1]), ([[0, 1, 2]], [0, 1, 2])])

@@ -70,9 +70,9 @@ def create_people(numbers):
     return people
 
 
-def resume_changed_job(job, old_argument, new_argument):
+def resume_changed_job(job, old_argument, new_argument, accepted_changes=()):
     (first := LocalWorker(3, kill_steps=[-1], program="old")).run_job(job, old_argument)
-    second = LocalWorker(6, program="new")
+    second = LocalWorker(6, program="new", accepted_changes=accepted_changes)
     second.snapshot = first.snapshot
     return second.run_job(job, new_argument)
 
@@ -107,7 +107,7 @@ def test_new_program_replaces_an_initial_nan():
         list(worker.steps(state))
         return state["limit"]
 
-    assert resume_changed_job(run_job, math.nan, 2.0) == 2.0
+    assert resume_changed_job(run_job, math.nan, 2.0, ["state:limit"]) == 2.0
 
 
 def test_snapshot_calls_no_method_of_a_container_subclass():
@@ -374,7 +374,7 @@ def test_new_maxlen_reaches_a_deque(maxlen, expected):
             recent.append(step)
         return list(state["recent"])
 
-    assert resume_changed_job(run_job, 4, maxlen) == expected
+    assert resume_changed_job(run_job, 4, maxlen, ["state:recent"]) == expected
 
 
 def store_function(worker, names):
@@ -458,7 +458,7 @@ def test_changed_program_replaces_a_longlong_setting():
         return state["limit"]
 
     (worker := LocalWorker(1, [-1], "old")).run_job(run_job, 1)
-    worker.program = "new"
+    worker.program, worker.accepted_changes = "new", ["state:limit"]
     assert worker.run_job(run_job, 2) == 2
 
 

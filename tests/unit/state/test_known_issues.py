@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from stepmark.errors import MismatchError, UsageError
+from stepmark.errors import UsageError
 from stepmark.state import compute_state_digests
 from tests.unit.state.helpers import (
     LocalWorker,
@@ -71,23 +71,6 @@ def test_constant_distribution_is_not_named():
     check_constants_are_not_named(run_job)
 
 
-def resume_changed_job(job, before, after):
-    (first := LocalWorker(3, kill_steps=[-1], program="old")).run_job(job, before)
-    second = LocalWorker(6, program="new")
-    second.snapshot = first.snapshot
-    return second.run_job(job, after)
-
-
-def test_drawn_value_is_not_replaced():
-    def run_job(worker, drawn_value):
-        for _ in worker.steps(state := {"offset": drawn_value}):
-            pass
-        return state["offset"]
-
-    with suppress(MismatchError):
-        assert resume_changed_job(run_job, 1804289383, 846930886) == 1804289383
-
-
 def test_repeated_step_adds_once_to_a_mapped_file(tmp_path):
     def run_job(worker):
         counts = np.memmap(tmp_path / "counts", np.int64, "r+")
@@ -102,17 +85,6 @@ def test_repeated_step_adds_once_to_a_mapped_file(tmp_path):
             second = LocalWorker(4)
             second.snapshot = first.snapshot
             assert second.run_job(run_job) == 4
-
-
-def test_reordered_list_keeps_its_values():
-    def run_job(worker, names):
-        state = {"totals": [np.zeros(1) for _ in names]}
-        for _ in worker.steps(state):
-            state["totals"][names.index("gains")] += 1
-        return state["totals"][names.index("gains")].item()
-
-    with suppress(MismatchError):
-        assert resume_changed_job(run_job, ["gains", "losses"], ["losses", "gains"]) == 6
 
 
 def test_refreshed_secret_with_an_unusual_name_is_not_saved():

@@ -279,6 +279,7 @@ def resume_with_new_rate(train, program):
 @pytest.mark.parametrize(("program", "expected_rate"), [("first", 0.1), ("second", 0.2)])
 def test_only_a_changed_program_keeps_its_new_settings(program, expected_rate):
     def train(worker, rate):
+        worker.accepted_changes = ["state:optimizer", "state:rate"]
         model = nn.Sequential(nn.Dropout(rate), nn.Linear(1, 1))
         model.args, model.options = argparse.Namespace(rate=rate, step=0), {"rates": [rate]}
         optimizer = torch.optim.Adam(model.parameters(), rate, (rate, 0.9))

@@ -68,7 +68,7 @@ def train(worker, kind, added_count, new_order, has_aliases=True):
 @pytest.mark.parametrize("change", [(0, 1), (0, -1), (1, 1), (2, 1), (3, -1), (4, 1)])
 @pytest.mark.parametrize("kind", ["enum", "dataclass", "tuple", "listed", "parameter"])
 def test_aliases_of_shifted_items_stay_valid(kind, change):
-    assert LocalWorker(3, [1, 2]).run_job(train, kind, *change) == [3, 30]
+    assert LocalWorker(3, [1, 2], "", ["state:added"]).run_job(train, kind, *change) == [3, 30]
 
 
 @pytest.mark.parametrize(("added_count", "new_order"), [(0, -1), (1, 1), (2, 1), (3, 1), (4, 1)])
@@ -83,7 +83,7 @@ def test_shifted_items_stay_under_their_keys(kind, added_count, new_order):
             totals[keys[1]] += 10
         return [totals[key].item() for key in keys]
 
-    assert LocalWorker(3, [1]).run_job(train_by_key) == [3, 30]
+    assert LocalWorker(3, [1], "", ["state:added"]).run_job(train_by_key) == [3, 30]
 
 
 def test_aliases_under_indistinguishable_keys_are_named():
@@ -98,7 +98,10 @@ def test_members_of_a_set_keep_their_fields_when_one_is_added():
             pass
         return [task.name for task in tasks], sorted(task.name for task in state["tasks"])
 
-    assert LocalWorker(2, [1]).run_job(train_tasks) == (list("abc"), list("abc"))
+    assert LocalWorker(2, [1], "", ["state:tasks"]).run_job(train_tasks) == (
+        list("abc"),
+        list("abc"),
+    )
 
 
 def train_counters(worker, kind):
@@ -112,7 +115,8 @@ def train_counters(worker, kind):
 
 
 def test_shifted_objects_get_their_own_state_dicts_and_new_settings():
-    assert LocalWorker(3, [1]).run_job(train_counters, "dataclass") == [3, 210]
+    worker = LocalWorker(3, [1], accepted_changes=["state:[('instance', 1)]"])
+    assert worker.run_job(train_counters, "dataclass") == [3, 210]
 
 
 def test_objects_under_indistinguishable_keys_are_refused():

@@ -317,7 +317,7 @@ def test_new_rate_reaches_a_group_with_an_alias(change_name, is_alias_first):
         worker.program, rate = ("old", 0.5) if worker.generation == 1 else ("new", 2.0)
         return alias_containers(worker, change_name, is_alias_first, rate)
 
-    groups, _ = LocalWorker(5, [3, 4]).run_job(change_rate)
+    groups, _ = LocalWorker(5, [3, 4], "", ["state", "state:adam"]).run_job(change_rate)
     assert [rate for _, rate in groups] == [2.0, 2.0]
 
 

@@ -18,4 +18,4 @@ def test_initial_container_above_the_limit_is_outlined_by_item(monkeypatch):
             state["buffer"][step].append(step)
         return state
 
-    assert LocalWorker(4, [2]).run_job(train) == LocalWorker(4).run_job(train)
+    assert LocalWorker(4, [2], "", ["state"]).run_job(train) == LocalWorker(4).run_job(train)

@@ -260,7 +260,7 @@ def test_reordered_list_is_refused(order):
 
 @pytest.mark.parametrize(("before", "after"), [("gl", "gl"), ("gl", "gln"), ("glnn", "gln")])
 def test_list_may_change_at_its_end(before, after):
-    assert resume_changed_job(sum_gains_and_losses, [before], [after]) == (6, -6)
+    assert resume_changed_job(sum_gains_and_losses, [before], [after], ["state"]) == (6, -6)
 
 
 def test_replacement_of_a_seed_needs_a_confirmation():
@@ -272,4 +272,4 @@ def test_replacement_of_a_seed_needs_a_confirmation():
     assert resume_changed_job(train, [11], [11]) == 11
     with pytest.raises(MismatchError, match=r"'options/data_seed'.*--allow-change state"):
         resume_changed_job(train, [11], [12])
-    assert resume_changed_job(train, [11], [12], ["state"]) == 12
+    assert resume_changed_job(train, [11], [12], ["state:options/data_seed"]) == 12

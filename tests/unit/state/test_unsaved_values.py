@@ -6,6 +6,7 @@ import types
 import numpy as np
 import pytest
 
+from stepmark.errors import MismatchError
 from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 TOKEN = "dummy-credential-of-a-test"
@@ -123,7 +124,7 @@ def test_credential_with_an_ordinary_name_is_not_stored():
     assert TOKEN.encode() not in bytes(worker.snapshot)
 
 
-def test_setting_that_a_changed_program_replaces_is_named(capsys):
+def test_setting_that_a_changed_program_replaces_is_named():
     def train(worker, decay):
         for _ in worker.steps(state := {"decay": decay, "rate": 0.5}):
             pass
@@ -131,5 +132,7 @@ def test_setting_that_a_changed_program_replaces_is_named(capsys):
 
     (first := LocalWorker(2, [9], program="before")).run_job(train, 1)
     (second := LocalWorker(4, program="after")).snapshot = first.snapshot
+    with pytest.raises(MismatchError, match=r"--allow-change state:decay$"):
+        second.run_job(train, 2)
+    second.accepted_changes = ["state:decay"]
     assert second.run_job(train, 2)["decay"] == 2
-    assert "replace the saved value of 'decay'." in capsys.readouterr().err

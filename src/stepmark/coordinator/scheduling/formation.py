@@ -122,7 +122,7 @@ class GroupFormation:
                 reference=checkpoint.parts[rank].reference if checkpoint else b"",
                 is_recovery=recovers,
                 has_file_lists=bool(record.launch_file_lists),
-                lost_variables=tuple(variable.name for variable in record.lost_variables),
+                lost_variables=tuple(v.name for v in record.lost_variables if not v.is_declared),
                 accepted_changes=accepted_changes,
                 may_precede_input=bool(checkpoint and checkpoint.step < record.input_step),
                 options=requirements.options,

@@ -45,11 +45,21 @@ def split_plain(container: Any) -> tuple[list[Any], list[Any]]:
 
 
 class Outliner:
-    """Converts the nodes from `start_index` on. `read_bytes` returns a node's packed contents."""
+    """Converts the nodes from `start_index` on.
+
+    Args:
+        read_bytes: Returns a node's packed contents.
+        digest_data: Takes the index of a node that has no outline, such as an array.
+    """
 
     def __init__(
-        self, nodes: list[Node], read_bytes: Callable[[Value], bytes], start_index: int = 0
+        self,
+        nodes: list[Node],
+        read_bytes: Callable[[Value], bytes],
+        start_index: int = 0,
+        digest_data: Callable[[int], Digest] = lambda _: _DATA,
     ) -> None:
+        self._digest_data = digest_data
         self.indexes: dict[int, int] = {}
         """The node index of each Outline, by id."""
         self.numpy_scalars: dict[Digest, Scalar] = {}
@@ -69,7 +79,7 @@ class Outliner:
                 self.numpy_scalars[hash_scalar(node)] = node
             return NANS.get(node.kind) or hash_scalar(node)
         if type(node) is not Composite or node.kind not in PARENT_KINDS | _VALUE_KINDS:
-            return _DATA
+            return self._digest_data(index)
 
         def convert_children(children: list[Any]) -> list[Any]:
             return [

@@ -3,11 +3,10 @@
 import contextlib
 import itertools
 import operator
-import re
 import struct
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, cast
+from typing import Any
 
 import msgspec
 from isal import isal_zlib
@@ -15,11 +14,17 @@ from isal import isal_zlib
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state.codec import instances
 from stepmark.state.codec.generators import set_global_states
-from stepmark.state.codec.packing import unpack_entries
+from stepmark.state.compat.migration import (
+    check_changed_program,
+    infer_portable_paths,
+    migrate_structure,
+)
+from stepmark.state.compat.variables import SavedVariables
 from stepmark.state.digests import compute_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_buffer_address
 from stepmark.state.snapshot.builder import Builder, match_targets
+from stepmark.state.snapshot.consent import Consent
 from stepmark.state.snapshot.format import (
     Array,
     AttributeTable,
@@ -34,12 +39,7 @@ from stepmark.state.snapshot.format import (
 )
 from stepmark.state.snapshot.functions import match_functions
 from stepmark.state.snapshot.graph import Graph
-from stepmark.state.snapshot.migration import (
-    apply_new_settings,
-    infer_portable_paths,
-    list_unverified_settings,
-    migrate_structure,
-)
+from stepmark.state.snapshot.list_order import check_list_orders
 from stepmark.state.snapshot.origins import (
     Origins,
     Target,
@@ -49,21 +49,11 @@ from stepmark.state.snapshot.origins import (
 from stepmark.state.snapshot.outlines import Outliner
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import index_paths, is_subpath, join_attribute_path
-from stepmark.state.snapshot.saved_variables import SavedVariables
-from stepmark.state.snapshot.settings import Conflict, Edit, Merge
+from stepmark.state.snapshot.settings import Edit, Merge
 from stepmark.state.torch.optimizer_containers import OptimizerContainers
 from stepmark.state.torch.optimizer_layouts import LayoutRestore
-from stepmark.state.torch.schedule_lengths import (
-    SavedSchedules,
-    apply_schedule_lengths,
-    read_saved_schedules,
-)
-from stepmark.state.torch.schedulers import resolve_conflicts
+from stepmark.state.torch.schedulers import check_zero_rates
 from stepmark.state.variables.block_users import create_placeholders
-
-STATE_CHANGE = "state"
-"""The argument of --allow-change that accepts a match of the state that cannot be verified."""
-_SEED_PATH = re.compile(r"seeds?(?![a-z])", re.IGNORECASE)
 
 
 class StateRestore:
@@ -75,7 +65,6 @@ class StateRestore:
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.
         placeholders: By name, the values for the locals that shared memory with a table.
-        replaced_keys: The saved values that the initial ones of a changed program have replaced.
     """
 
     @suspend_garbage_collection()
@@ -86,18 +75,16 @@ class StateRestore:
         thread_count: int,
         origins: Origins,
         saved_variables: SavedVariables,
-        is_state_confirmed: bool,
+        consent: Consent,
         match_variables: Callable[[Structure], None],
     ) -> None:
         self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
-        self.replaced_keys: list[str] = []
-        self._saved_schedules: SavedSchedules = {}
         with _report_corruption():
             decoded = decode_structure(buffer)
             self.structure = structure = migrate_structure(decoded, origins.objects)
             self._builder = builder = Builder(structure, origins.classes)
             if decoded is structure and not structure.outlines:
-                self._prepare_version_2(saved_variables, is_state_confirmed)
+                saved_variables.check_changes(structure)
             self._unmatched_objects = origins.list_ambiguous_members()
             self._unmatched_objects += origins.translate_origins(structure, self._read_paths())
             if structure.program != origins.program:
@@ -109,15 +96,21 @@ class StateRestore:
                 raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {kind}")
             owners = origins.target.graph.owners
             initial = {id(owner.root): (type(owner), owner.read_attributes()) for owner in owners}
-            conflicts = self._merge_settings() if origins.program != structure.program else []
-            if not is_state_confirmed:
-                _check_replaced_seeds(self.replaced_keys)
+            is_changed = structure.program != origins.program
+            # Some snapshots of version 1 do not identify their program.
+            is_confirmed = consent.keeps_saved_values or not (
+                structure.program or consent.accepts_program
+            )
+            if is_changed:
+                consent.check_replacements(self._merge_settings(is_confirmed))
+            if is_changed and not is_confirmed:
+                check_list_orders(structure, buffer, self._read_bytes, origins)
             with self._preserve_optimizer_containers(state):
                 self._build_nodes(state)
                 self._load_attributes(state, initial)
-            saved_variables.apply_changes(builder.get_object)
-            resolve_conflicts(conflicts, origins.objects)
-            apply_schedule_lengths(self._saved_schedules, origins.objects)
+            saved_variables.assign_attributes(builder.get_object)
+            if is_changed and not is_confirmed:
+                check_zero_rates(origins.objects)
             set_global_states(builder.get_object(structure.global_generators))
             self.cursor = builder.get_object(structure.cursor)
             self.placeholders = create_placeholders(structure.block_users, builder.get_object)
@@ -136,29 +129,6 @@ class StateRestore:
             if index <= root and getattr(structure.nodes[index], "writeable", True)
         ]
 
-    def _prepare_version_2(self, saved_variables: SavedVariables, is_state_confirmed: bool) -> None:
-        """Refuse a changed program if the snapshot does not determine the resumed state."""
-        structure, origins = self.structure, self._origins
-        root: Any = structure.nodes[get_node_index(structure.state)]
-        packed = root.packed and self._read_bytes(root.packed)
-        keys = unpack_entries(packed, root.items)[0] if packed else root.keys
-        reasons = saved_variables.locate_objects(structure, origins, keys)
-        if is_state_confirmed or structure.program == origins.program:
-            return
-        saved = Outliner(structure.nodes, self._read_bytes)
-        if paths := list_unverified_settings(structure, origins.target, saved):
-            names = ", ".join(f"state key {path!r}" if path else "`state`" for path in paths[:8])
-            reasons.append(
-                f"The saved values of {names}{' and more' if paths[8:] else ''} would replace "
-                "other initial ones. That is wrong if the new arguments or code have changed "
-                "those: make such a change after the next checkpoint."
-            )
-        if reasons:
-            raise MismatchError(
-                "this checkpoint of release 0.2.0 does not determine the state of the changed job. "
-                f"{' '.join(reasons)} Otherwise, resume with --allow-change {STATE_CHANGE}."
-            )
-
     def _read_paths(self) -> dict[str, str]:
         """Return the portable path of each origin that may lead to another object by now."""
         structure = self.structure
@@ -171,19 +141,24 @@ class StateRestore:
         is_unchanged = structure.program == self._origins.program
         return self._origins.select_moved_paths(paths) if is_unchanged else paths
 
-    def _merge_settings(self) -> list[Conflict]:
+    def _merge_settings(self, is_confirmed: bool) -> list[str]:
+        """Prepare the changed initial values, and return the key paths that they would replace."""
         structure, target = self.structure, self._origins.target
-        for index, value in self._targets.items():
-            if type(value) is deque:  # No step can change the maxlen of an initial deque.
-                cast(Composite, structure.nodes[index]).detail = value.maxlen
         if not structure.outlines:
-            return apply_new_settings(structure, target.graph, target.root)
-        outliner = Outliner(structure.nodes, self._read_bytes)
-        merge = Merge(target.graph, outliner)
+            check_changed_program(structure, target, is_confirmed)
+            return []
+        merge = Merge(target.graph, Outliner(structure.nodes, self._read_bytes))
+        node: Any
+        for index, value in self._targets.items():
+            node = structure.nodes[index]
+            # No step can change the maxlen of an initial deque.
+            if type(value) is deque and node.detail != value.maxlen:
+                node.detail = value.maxlen
+                merge.replaced_keys.append(f"{structure.origins[index]}<maxlen>")
         merge.merge_root("", structure.outlines[""], target.root, structure.state, 0)
         new_values = dict(self._origins.list_attributes(target.graph))
         for table in structure.attributes:
-            node: Any = structure.nodes[table.values[0]]
+            node = structure.nodes[table.values[0]]
             new_origin = self._origins.find_path(self._targets.get(table.owner))
             for position, (key, saved) in enumerate(zip(node.keys, node.items, strict=True)):
                 name = key if type(key) is str else self._read_bytes(key).decode()
@@ -193,16 +168,13 @@ class StateRestore:
                     values = structure.outlines[path], new_values[new_path], saved
                     for value in merge.merge_root(path, *values, target.graph.attributes_start):
                         merge.edits.setdefault(table.values[0], Edit()).replaced[position] = value
-        self._builder.edits, self.replaced_keys = merge.edits, merge.replaced_keys
+        self._builder.edits = merge.edits
         self._builder.kept_indexes = {
             index
             for index, path in merge.replaced_paths.items()
             if index in self._targets and is_subpath(structure.origins[index], path)
         }
-        self._saved_schedules = read_saved_schedules(
-            merge.changed_dicts, outliner, self._origins.objects
-        )
-        return merge.conflicts
+        return merge.replaced_keys
 
     def _read_bytes(self, value: Value) -> bytes:
         node: Any = self.structure.nodes[get_node_index(value)]
@@ -354,16 +326,6 @@ class StateRestore:
                 name, value = graph.get_object(key), built.get(id(graph.get_object(item)))
                 if id(value) in restored.references and fields.get(name, value) is not value:
                     instances.set_field(holder, name, value)
-
-
-def _check_replaced_seeds(paths: list[str]) -> None:
-    """A seed that each start draws anew looks like a setting that the program has changed."""
-    if seeds := [path for path in paths if _SEED_PATH.search(path)]:
-        raise MismatchError(
-            f"the changed arguments or code start state key {seeds[0]!r} at another value. If each "
-            "start draws it anew, set it to the saved value, which stepmark.load_state returns. "
-            f"To replace the saved value, resume with --allow-change {STATE_CHANGE}"
-        )
 
 
 @suspend_garbage_collection()

@@ -1,11 +1,11 @@
-"""Lets changed arguments or code reach the plain values of the state that no step has changed.
+"""Finds the plain values of the state that changed arguments or code start differently.
 
 It is a three-way merge of the saved value, the new process's initial value, and their base: the
 initial value in the process that took the snapshot. A snapshot holds the outline of that base.
 """
 
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
 from msgspec.msgpack import encode
 
@@ -27,21 +27,19 @@ from stepmark.state.snapshot.outlines import (
     split_plain,
 )
 from stepmark.state.snapshot.paths import join_path
+from stepmark.state.torch.schedulers import check_schedule_path, is_schedule_entry
 from stepmark.state.variables.exemptions import is_clock_reading
 
+_NAMED_KINDS = KEYED_KINDS - {"Counter"}
 
-class Conflict(NamedTuple):
-    """Both the program and the steps have changed the value at `path`."""
 
-    path: str
-    new_value: Any
-
-    def create_error(self) -> MismatchError:
-        return MismatchError(
-            f"the changed arguments or code start state key {self.path!r} at "
-            f"{self.new_value!r:.80}, but steps have changed it; keep its earlier initial value, "
-            "and assign the new one inside the loop, as in `if batch.step == 5000: ...`"
-        )
+def _create_conflict_error(path: str, new_value: Any) -> MismatchError:
+    return MismatchError(
+        f"the changed arguments or code start state key {path!r} at {new_value!r:.80}, but steps "
+        "have changed it; keep its earlier initial value, and assign the new one inside the loop, "
+        "as in `if batch.step == 5000: ...`. If each start draws it anew, set it to the saved "
+        "value, which stepmark.load_state returns"
+    )
 
 
 @dataclass
@@ -72,21 +70,19 @@ def _replace_value(saved: Any, new: Any) -> Any:
 
 
 class Merge:
-    """`graph` has the new process's initial values.
+    """`graph` has the new process's initial values. A value that cannot be replaced is refused.
 
     Attributes:
         edits: By the index of a saved node.
         replaced_paths: By the index of a saved node, the path of a replaced value that contains it.
-        replaced_keys: The path of each replaced value.
-        changed_dicts: Each initial dict that the program has changed, with its saved outline.
+        replaced_keys: The path of each replaced value. Each needs the user's consent.
     """
 
     def __init__(self, graph: Graph, saved: Outliner) -> None:
         self.edits: dict[int, Edit] = {}
         self.replaced_paths: dict[int, str] = {}
         self.replaced_keys: list[str] = []
-        self.changed_dicts: list[tuple[dict[Any, Any], Outline]] = []
-        self.conflicts: list[Conflict] = []
+        self._schedule_paths: list[str] = []
         self._graph, self._saved = graph, saved
 
     def merge_root(self, path: str, base: bytes, new: Value, saved: Value, start_index: int) -> Any:
@@ -103,8 +99,6 @@ class Merge:
         """Return a list with the new value or Edit, or an empty one to keep the saved value."""
         base, new, saved = map(convert_plain, outlines)
         if all(type(value) is Outline and value.kind == base.kind for value in (base, new, saved)):
-            if type(live) is dict:
-                self.changed_dicts.append((live, saved))
             edit = self._merge_entries(path, (base, new, saved), live, has_fixed_keys)
             if not (edit.replaced or edit.removed or edit.added):
                 return []
@@ -114,7 +108,6 @@ class Merge:
             return []
         if not self._is_replaced(path, (base, new, saved), live):
             return []
-        self.replaced_keys.append(path)
         pending = [saved]
         for outline in pending:
             if (index := self._saved.indexes.get(id(outline))) is not None:
@@ -124,11 +117,16 @@ class Merge:
 
     def _is_replaced(self, path: str, outlines: Any, live: Any) -> bool:
         base, new, saved = map(convert_to_hashable, outlines)
-        if new in (base, saved) or has_data(base):
+        if new in (base, saved) or has_data(base) or is_clock_reading(live):
             return False
-        if saved != base and not is_clock_reading(live):
-            self.conflicts.append(Conflict(path, live))
-        return bool(saved == base)
+        self._add_replaced_key(path)
+        if saved != base:
+            raise _create_conflict_error(path, live)
+        return True
+
+    def _add_replaced_key(self, path: str) -> None:
+        check_schedule_path(path, self._schedule_paths)
+        self.replaced_keys.append(path)
 
     def _merge_entries(self, path: str, outlines: Any, live: Any, has_fixed_keys: bool) -> Edit:
         kind, edit = outlines[0].kind, Edit()
@@ -153,6 +151,8 @@ class Merge:
                 continue
             live_key, item = live_keys[position] if live_keys else position, live_items[position]
             child_path = path if kind in STATE_DICT_KINDS else join_path(path, live_key)
+            if is_schedule_entry(live, live_key):
+                self._schedule_paths.append(child_path)
             if key in saved:
                 children = base.get(key, (0, hash_scalar(None)))[1], new_item, saved[key][1]
                 for value in self._merge_values(child_path, children, item, has_fixed_keys):
@@ -160,16 +160,14 @@ class Merge:
             elif key not in base:
                 edit.added += [(live_key, item)] if may_resize else []
             elif kind != "instance":  # A snapshot omits the unchanged fields in an attribute.
-                self.conflicts.append(Conflict(child_path, item))
+                raise _create_conflict_error(child_path, item)
         for key in (base.keys() - new.keys()) & saved.keys() if may_resize else ():
             initial = convert_to_hashable(base[key][1])
             if initial == convert_to_hashable(saved[key][1]) and not has_data(initial):
                 edit.removed.add(saved[key][0])
-        # A scheduler computes lr from initial_lr, even if a warm-up starts both rates at 0.
-        rate, initial_rate = hash_scalar("lr"), hash_scalar("initial_lr")
-        is_scheduled = all(rate in item and initial_rate in item for item in (base, new, saved))
-        if is_scheduled and saved[initial_rate][0] in edit.replaced and saved[rate] != base[rate]:
-            self.conflicts.append(Conflict(join_path(path, "lr"), live_items[new[rate][0]]))
+        # A new key replaces nothing, and neither does the removal of a key from `state` itself.
+        if path and (edit.removed or (edit.added and kind not in _NAMED_KINDS)):
+            self._add_replaced_key(path)
         return edit
 
     def _split_live(self, outline: Outline, live: Any) -> tuple[list[Any], list[Any]]:

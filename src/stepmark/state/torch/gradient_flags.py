@@ -5,6 +5,7 @@ from typing import Any
 
 from stepmark.encoding import is_library_instance
 from stepmark.errors import MismatchError
+from stepmark.state.snapshot.consent import Consent
 from stepmark.state.snapshot.format import Structure
 from stepmark.state.snapshot.paths import is_subpath
 
@@ -41,12 +42,10 @@ class GradientFlags:
         }
 
     def apply_changes(
-        self, structure: Structure, objects: dict[str, Any], is_confirmed: bool
-    ) -> list[str]:
-        """Call it after the restore for a changed program. Return the flags that it replaces.
-
-        With `is_confirmed`, a change that cannot be applied leaves the saved value.
-        """
+        self, structure: Structure, objects: dict[str, Any], consent: Consent
+    ) -> None:
+        """Call it after the restore for a changed program."""
+        is_confirmed = consent.keeps_saved_values
         trainable_nodes, names = set(structure.trainable_nodes or ()), []
         for index, origin in structure.origins.items():
             flag = self._flags.get(origin)
@@ -62,10 +61,10 @@ class GradientFlags:
                     )
             elif flag != (index in trainable_nodes):
                 tensor.requires_grad, tensor.grad = flag, None  # An optimizer would still apply it.
-                names.append(f"{origin}.requires_grad")
+                names.append(f"{origin}<requires_grad>")
         if not is_confirmed:
             self._check_groups(structure, objects)
-        return names
+        consent.check_replacements(names)
 
     def _check_groups(self, structure: Structure, objects: dict[str, Any]) -> None:
         """An optimizer's state and schedulers belong to its saved groups, so those must stay."""

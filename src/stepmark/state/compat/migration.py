@@ -8,6 +8,8 @@ import msgspec
 import xxhash
 
 from stepmark.arguments import digest_arguments
+from stepmark.errors import MismatchError
+from stepmark.state.snapshot.consent import STATE_CHANGE
 from stepmark.state.snapshot.format import (
     Array,
     AttributeTable,
@@ -18,21 +20,15 @@ from stepmark.state.snapshot.format import (
     StructureV1,
     Value,
 )
-from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins, Target
-from stepmark.state.snapshot.outlines import PARENT_KINDS, Outliner, convert_to_hashable
+from stepmark.state.snapshot.outlines import PARENT_KINDS
 from stepmark.state.snapshot.paths import (
     ATTRIBUTES,
     index_paths,
-    is_subpath,
-    join_path,
     list_children,
 )
 from stepmark.state.snapshot.portable_paths import find_portable_paths
-from stepmark.state.snapshot.settings import Conflict
 
-_MAX_SETTING_COUNT, _MAX_ITEM_COUNT = 1 << 16, 1000
-"""The limits of the digests of initial scalars in version 2."""
 _KEY_INDEX = re.compile(r"\('(?:enum|instance|parameter|tensor|module|global|reduced)', (\d+)\)")
 
 
@@ -54,27 +50,27 @@ def migrate_structure(old: Structure | StructureV1, initial_objects: dict[str, A
     return structure
 
 
-def apply_new_settings(structure: Structure, graph: Graph, root: Value) -> list[Conflict]:
-    """Replace the saved scalars that differ in `graph`, the new process's initial state.
-
-    Before version 3, a snapshot has digests of its own initial scalars in place of an outline.
-    """
-    earlier, conflicts = _decode_settings(structure), []
-    changed = {
-        path: scalar
-        for path, scalar, _, _ in _list_settings(graph.nodes, root, graph.tables)
-        if earlier.get(_hash_value(path)) not in (None, _hash_value(scalar))
+def check_changed_program(structure: Structure, target: Target, is_confirmed: bool) -> None:
+    """Before version 3, a snapshot has digests of some initial scalars in place of an outline."""
+    data, graph = structure.settings, target.graph
+    earlier = {data[i : i + 8]: data[i + 8 : i + 16] for i in range(0, len(data), 16)}
+    saved = {
+        path: scalar for path, scalar, _, _ in _list_settings(structure.nodes, structure.state)
     }
-    for path, saved, node, index in _list_settings(structure.nodes, structure.state):
-        if path in changed and saved != changed[path]:
-            if _hash_value(saved) == earlier[_hash_value(path)]:
-                node.items[index] = changed[path]
-            else:
-                conflicts.append(Conflict(path, changed[path]))
-        elif path.removesuffix("lr") + "initial_lr" in changed:
-            is_scheduled = _hash_value(saved) != earlier.get(_hash_value(path))
-            conflicts += [Conflict(path, saved)] if is_scheduled else []
-    return conflicts
+    for path, scalar, _, _ in _list_settings(graph.nodes, target.root, graph.tables):
+        is_changed = earlier.get(_hash_value(path)) not in (None, _hash_value(scalar))
+        if is_changed and saved.get(path, scalar) != scalar:
+            raise MismatchError(
+                f"the changed arguments or code start state key {path!r} at another value than in "
+                "this checkpoint of a release before 0.3.0; make that change after the next "
+                "checkpoint"
+            )
+    if not is_confirmed:
+        raise MismatchError(
+            "this checkpoint of a release before 0.3.0 does not show whether the changed arguments "
+            "or code alter the initial state. Make such a change after the next checkpoint. To "
+            f"resume with the saved keys and values, add --allow-change {STATE_CHANGE}"
+        )
 
 
 def infer_portable_paths(structure: Structure, origins: Origins) -> dict[str, str]:
@@ -104,71 +100,6 @@ def _list_keys(paths: Iterable[str]) -> list[str]:
     """Return the keys in `paths` that have a node index, in the order of that."""
     matches = {int(match[1]): match[0] for path in paths for match in _KEY_INDEX.finditer(path)}
     return [matches[index] for index in sorted(matches)]
-
-
-def list_unverified_settings(structure: Structure, target: Target, saved: Outliner) -> list[str]:
-    """Return the key paths that differ in `target`, where version 2 does not show the cause."""
-    graph, earlier = target.graph, _decode_settings(structure)
-    new_roots, saved_roots = (
-        (graph.nodes, target.root, graph.tables),
-        (structure.nodes, structure.state),
-    )
-    changed = {
-        path: scalar
-        for path, scalar, _, _ in _list_settings(*new_roots)
-        if earlier.get(_hash_value(path)) != _hash_value(scalar)
-    }
-    new, saved_indexes = Outliner(graph.nodes, graph.get_object), dict(_list_parents(*saved_roots))
-    paths: list[str] = []
-    for path, index in _list_parents(*new_roots):
-        if (saved_index := saved_indexes.get(path)) is None:
-            continue
-        is_unknown = _is_large(graph.nodes[index], path) or (
-            _is_large(structure.nodes[saved_index], path)
-            and any(not path or is_subpath(other, path) for other in changed)
-        )
-        if is_unknown and not _read_entries(new, index) <= _read_entries(saved, saved_index):
-            paths.append(path)
-    if len(earlier) >= _MAX_SETTING_COUNT:
-        for path, scalar, _, _ in _list_settings(*saved_roots):
-            if changed.get(path, scalar) != scalar and _hash_value(path) not in earlier:
-                paths.append(path)
-    return paths
-
-
-def classify_added_keys(structure: Structure, target: Target, keys: list[Any]) -> dict[Any, bool]:
-    """Return the `keys` that no step is known to have deleted, and whether each is surely new."""
-    graph, earlier = target.graph, _decode_settings(structure)
-    if not keys:
-        return {}
-    paths = [path for path, *_ in _list_settings(graph.nodes, target.root)]
-    initial_paths = [*structure.origins.values(), *(p for p in paths if _hash_value(p) in earlier)]
-    large = [p for p, i in _list_parents(graph.nodes, target.root) if _is_large(graph.nodes[i], p)]
-    is_complete = len(earlier) < _MAX_SETTING_COUNT and "" not in large
-    # The snapshot would have a digest for each of these if the earlier program had it.
-    paths = [p for p in paths if is_complete and not any(is_subpath(p, other) for other in large)]
-    return {
-        key: any(is_subpath(other, path) for other in paths)
-        for key in keys
-        for path in [join_path("", key)]
-        if not any(is_subpath(initial, path) for initial in initial_paths)
-    }
-
-
-def _decode_settings(structure: Structure) -> dict[bytes, bytes]:
-    data = structure.settings
-    return {data[i : i + 8]: data[i + 8 : i + 16] for i in range(0, len(data), 16)}
-
-
-def _is_large(node: Any, path: str) -> bool:
-    """Whether version 2 has no digests of the scalars in this container."""
-    return bool(node.packed) or (
-        len(node.items) > _MAX_ITEM_COUNT and not path.endswith(ATTRIBUTES)
-    )
-
-
-def _read_entries(outliner: Outliner, index: int) -> Any:
-    return convert_to_hashable(outliner.create_outline((index,), repeats_aliases=True))[1]
 
 
 def _list_settings(

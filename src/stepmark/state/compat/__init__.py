@@ -1,0 +1,1 @@
+"""Reads and checks the snapshots of earlier state formats."""

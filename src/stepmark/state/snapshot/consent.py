@@ -1,0 +1,43 @@
+"""The arguments of --allow-change that concern the state."""
+
+import re
+import shlex
+from collections.abc import Collection
+
+from stepmark.errors import MismatchError
+from stepmark.state.snapshot.paths import is_subpath
+
+STATE_CHANGE = "state"
+"""Accepts saved values that may not suit a changed program. It replaces none."""
+_KEY_PREFIX = f"{STATE_CHANGE}:"
+_MAX_LISTED_KEYS = 8
+
+
+class Consent:
+    def __init__(self, accepted_changes: Collection[str]) -> None:
+        self.keeps_saved_values = STATE_CHANGE in accepted_changes
+        self.accepts_program = not {"args", "code"}.isdisjoint(accepted_changes)
+        self._keys = [c[len(_KEY_PREFIX) :] for c in accepted_changes if c.startswith(_KEY_PREFIX)]
+
+    def check_replacements(self, paths: Collection[str]) -> None:
+        """Refuse to replace the saved values at `paths`, unless `state:KEY` covers each."""
+        refused = [
+            path
+            for path in dict.fromkeys(paths)
+            if not any(is_subpath(path, key) if key else not path for key in self._keys)
+        ]
+        if not refused:
+            return
+        top_keys = (re.sub(r"(?<=.)[/\[<].*", "", path) for path in refused)
+        keys = dict.fromkeys(top_keys if refused[_MAX_LISTED_KEYS:] else refused)
+        options = " ".join(f"--allow-change {shlex.quote(_KEY_PREFIX + key)}" for key in keys)
+        raise MismatchError(
+            f"the changed arguments or code start state key {format_keys(refused)} at another "
+            "value. If each start draws it anew, as for a seed or a run id, set it to the saved "
+            f"value, which stepmark.load_state returns. To replace the saved value, add {options}"
+        )
+
+
+def format_keys(keys: list[str]) -> str:
+    names = ", ".join(map(repr, keys[:_MAX_LISTED_KEYS]))
+    return names + (" and more" if keys[_MAX_LISTED_KEYS:] else "")
