@@ -20,4 +20,6 @@ trial restore, or a later recovery if no step had changed the attribute by then.
 
 **Test.** `tests/unit/state/test_attribute_resets.py`.
 
-**Cost.** Each process hashes the undeclared attributes twice more before its first step, or three times if it resumes. The four jobs above must list a name.
+**Cost.** Each process hashes the undeclared attributes twice more before its first step, or three times if it resumes.
+With an attribute of 100 MB, the start of a new job took 261-296 ms of CPU time instead of 198-217 (measured, three alternating runs).
+The four jobs above must list a name.

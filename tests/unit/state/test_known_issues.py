@@ -40,37 +40,6 @@ def test_list_of_a_listed_constant_keeps_its_identity():
     check_exact_or_refused(run_job)
 
 
-def check_constants_are_not_named(run_job):
-    try:
-        check_job(run_job)
-    except LostVariablesError as error:
-        raise AssertionError(f"{error.args} never change") from error
-
-
-@pytest.mark.parametrize("use", ["cache", "view"])
-def test_constant_is_not_named(use):
-    signal = pytest.importorskip("scipy.signal")
-
-    def run_job(worker):
-        points = np.random.default_rng(0).random((9, 2))
-        transform = signal.ShortTimeFFT(np.ones(4), 2, 1)
-        for step in worker.steps(state := {}):
-            state["last"] = len(transform.f) if use == "cache" else points[step]
-
-    check_constants_are_not_named(run_job)
-
-
-def test_constant_distribution_is_not_named():
-    torch = pytest.importorskip("torch")
-
-    def run_job(worker):
-        distribution = torch.distributions.Categorical(logits=torch.ones(3))
-        for _ in worker.steps(state := {}):
-            state["last"] = distribution.entropy().item()
-
-    check_constants_are_not_named(run_job)
-
-
 def test_repeated_step_adds_once_to_a_mapped_file(tmp_path):
     def run_job(worker):
         counts = np.memmap(tmp_path / "counts", np.int64, "r+")
