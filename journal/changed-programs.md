@@ -39,3 +39,14 @@ Formats 1 and 2 have digests of only some initial scalars. Instead of deriving w
 needs `--allow-change state`, and no value is replaced.
 
 A job whose recovery lost a variable under 0.3.0 no longer resumes. The record keeps the names, because every reader must still warn.
+
+## Cost
+
+CPU seconds of a changed program's restore, measured three times on a loaded machine. An unchanged program runs none of these checks.
+
+| State | 0.4.0 | With the check of lists |
+|---|---|---|
+| 400 MB in four listed arrays | 0.05 to 0.06 | 0.16 to 0.18 |
+| An initial list of 1,000,000 integers | 0.14 to 0.16 | 5.4 to 5.8 |
+
+The check has since skipped a large list that no step has changed. One that steps change still has about that cost.

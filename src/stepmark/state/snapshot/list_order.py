@@ -60,6 +60,8 @@ def check_list_orders(
         first, last = convert_plain(first), convert_plain(last)
         if type(first) is not Outline or type(last) is not Outline or _is_torch_object(first):
             return
+        if first.packed and first.packed == last.packed and not first.items:  # It is unchanged.
+            return
         if (index := initial.indexes.get(id(first))) is not None:
             if index in visited_indexes:
                 return

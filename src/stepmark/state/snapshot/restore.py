@@ -98,8 +98,9 @@ class StateRestore:
             initial = {id(owner.root): (type(owner), owner.read_attributes()) for owner in owners}
             is_changed = structure.program != origins.program
             # Some snapshots of version 1 do not identify their program.
-            is_confirmed = consent.keeps_saved_values or not (
-                structure.program or consent.accepts_program
+            is_unknown = decoded is not structure and not structure.program
+            is_confirmed = consent.keeps_saved_values or (
+                is_unknown and not consent.accepts_program
             )
             if is_changed:
                 consent.check_replacements(self._merge_settings(is_confirmed))
