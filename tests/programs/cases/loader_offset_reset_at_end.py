@@ -1,6 +1,6 @@
 """Two loader processes have 6 and 40 ids, and each resets its offset when it ends."""
 
-# fault_steps = [6, 12, 18, 24]
+# fault_steps = [6, 12, 14, 20]
 
 from project.checksum import run_checksum_loop
 from torch.utils.data import IterableDataset, get_worker_info
