@@ -13,6 +13,7 @@ import pytest
 
 from stepmark.errors import UsageError
 from stepmark.protocol.config import JobConfig
+from stepmark.state.snapshot.format import Change, Composite, decode_structure
 from stepmark.worker.archive_trust import check_archive_trust
 from tests.unit.state.helpers import create_loop_state, write_snapshot
 
@@ -117,3 +118,12 @@ def test_estimator_may_hold_dtypes_but_no_other_class():
         state["initial"].types_ = [np.dtype("f4"), np.float32, float, np.memmap]
     with pytest.raises(UsageError, match=r"lacks: numpy\.memmap\. "):
         check_archive_trust(create_session(), loop_state, write_snapshot(loop_state))
+
+
+def test_paths_of_version_2_count_if_they_can_lead_to_code():
+    structure = decode_structure(save_attribute(None)[0])
+    expected = ["train().helpers.activation", "train().model.forward.__globals__"]
+    structure.origins[len(structure.nodes)] = f"<before loop>{expected[0]}"
+    structure.nodes.append(Composite("reference", []))
+    structure.changes += [Change("assign", path, "size", 1) for path in ("train()", expected[1])]
+    assert start_job(None)[1].code_finder.list_names(structure) == expected

@@ -22,7 +22,14 @@ class NamedCodeFinder:
     def list_names(self, structure: Structure | StructureV1) -> list[str]:
         """It imports no module, and builds no value of the snapshot."""
         names = _list_names(structure.nodes)
-        names |= {o[6:].rstrip("'") for o in structure.origins.values() if o[:6] == "<code>"}
+        for index, origin in structure.origins.items():
+            if origin.startswith("<code>"):
+                names.add(origin.removeprefix("<code>").rstrip("'"))
+            elif origin.startswith("<before "):  # In version 2, a path from a variable.
+                is_code = any(n.kind == "reference" for n in structure.nodes[index : index + 1])
+                names |= {origin.partition(">")[2]} if is_code or ".__" in origin else set()
+        # A special attribute, such as __globals__, leads out of the job's data.
+        names |= {c.path for c in getattr(structure, "changes", ()) if ".__" in c.path}
         return sorted(name.replace(":", ".") for name in names - self._known_names)
 
 
