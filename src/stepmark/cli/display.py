@@ -66,7 +66,16 @@ def format_launch_warnings(status: JobStatus) -> list[str]:
         lines.append(
             f"warning: the job runs without --archive, so {status.archive.url} gets no copy"
         )
+    elif status.archive and status.archive.named_code:
+        lines.append(format_named_code(status.archive.named_code))
     return list(map(escape_controls, lines))
+
+
+def format_named_code(names: Iterable[str]) -> str:
+    return escape_controls(
+        "warning: a resume from the archive needs --trust-archive, because the checkpoint names "
+        f"classes or functions that the initial `state` lacks: {join_names(names)}"
+    )
 
 
 def format_unsaved_variables(status: JobStatus) -> str:

@@ -10,7 +10,12 @@ from typing import Annotated
 
 from typer import Argument, Exit, Option
 
-from stepmark.cli.display import ProgressDisplay, escape_controls, warn_of_lost_variables
+from stepmark.cli.display import (
+    ProgressDisplay,
+    escape_controls,
+    format_named_code,
+    warn_of_lost_variables,
+)
 from stepmark.cli.options import (
     MAX_WORKERS,
     AcceptLostOutput,
@@ -95,6 +100,8 @@ def archive_checkpoint(
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.lost_variables)
         archive_writer.archive_checkpoint(reader, destination, overwrite)
+    if reader.checkpoint.named_code:
+        print(format_named_code(reader.checkpoint.named_code), file=sys.stderr)
     _print_copy(f"archived step {reader.checkpoint.step}", destination)
 
 

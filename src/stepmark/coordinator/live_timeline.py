@@ -33,6 +33,7 @@ class LiveTimeline:
             message = event.message
         elif name == "failure" and fields["ranks"]:
             message = f"rank {join_names(fields['ranks'])}: {event.error_type or event.cause}"
+            message += f" at {location}" if (location := fields.get("location")) else ""
         event = replace(event, message=message[:MAX_MESSAGE_CHARACTERS])
         TimelineBuilder(self.timeline).add_event(event)
         self.timeline.limit_size()

@@ -241,6 +241,7 @@ class Snapshot(Struct, frozen=True, tag=True):
     has_reference_step: bool = True
     environment: dict[str, str] = {}
     """Set only when a later generation uploads the snapshot."""
+    named_code: tuple[str, ...] = ()
     unsaved_variables: tuple[str, ...] = ()
     process_local: tuple[str, ...] = ()
     needs_trial: bool = False
@@ -305,6 +306,8 @@ class Failure(Struct, frozen=True, tag=True):
     """The exception's class, or how the process ended."""
     input_fingerprint: dict[str, str] = {}
     """With an input error, if the input was open."""
+    location: str = ""
+    """The file name and line that raised the exception."""
 
 
 class StoreOutage(Struct, frozen=True, tag=True):

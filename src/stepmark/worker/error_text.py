@@ -28,9 +28,16 @@ def is_usage_exit(error: BaseException) -> bool:
 
 def describe_error(error: BaseException) -> str:
     """Return argparse's own message, or the error with a traceback of the user's frames."""
-    text = _find_parser_message(error) or _format_traceback(error)
+    text = _find_parser_message(error) or "".join(_extract_traceback(error).format())
     text = redact_credentials(_redact_settings(text.rstrip())) + describe_limit(error)
     return text[-MAX_ERROR_CHARACTERS:].encode(errors="backslashreplace").decode()
+
+
+def locate_error(error: BaseException) -> str:
+    """Return "file:line" of the last frame outside Stepmark, or an empty string."""
+    frames = _extract_traceback(error).stack[-1:]
+    text = "".join(f"{os.path.basename(frame.filename)}:{frame.lineno}" for frame in frames)
+    return text.encode(errors="backslashreplace").decode()
 
 
 def _redact_settings(text: str) -> str:
@@ -68,8 +75,8 @@ def _find_parser_message(error: BaseException) -> str | None:
     return None
 
 
-def _format_traceback(error: BaseException) -> str:
+def _extract_traceback(error: BaseException) -> traceback.TracebackException:
     report = traceback.TracebackException.from_exception(error)
     own_files = (os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen importlib")
     report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(own_files)]
-    return "".join(report.format())
+    return report

@@ -32,7 +32,7 @@ from stepmark.protocol.progress import NOT_WAITING
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
-from stepmark.worker.error_text import describe_error, is_usage_exit
+from stepmark.worker.error_text import describe_error, is_usage_exit, locate_error
 from stepmark.worker.file_lists import LaunchFileLists
 from stepmark.worker.finalization import finalize_globals_at_exit
 from stepmark.worker.program import Program
@@ -151,4 +151,5 @@ def _create_failure(session: Session, error: BaseException) -> Failure:
     if isinstance(error, StepmarkError) or (is_starting and is_usage_exit(error)):
         return Failure(generation, "fatal", step, message)
     print(message, file=sys.stderr)
-    return Failure(generation, "exception", step, message, error_type=error_type)
+    location = locate_error(error)
+    return Failure(generation, "exception", step, message, error_type=error_type, location=location)

@@ -103,6 +103,7 @@ class Snapshots:
             local=action.local,
             local_cost_seconds=session.cost.estimate_local_seconds(),
             has_reference_step=session.config.job.replay_check and not action.final,
+            named_code=tuple(self._state.named_code),
             unsaved_variables=tuple(names := self._state.changed_names),
             process_local=tuple(self._state.declarations.names) if names else (),
             needs_trial=self._state.needs_trial,

@@ -133,6 +133,7 @@ class CheckpointAttempt:
             unix_time,
             tuple(parts),
             shared=shared,
+            named_code=_merge_names(u.snapshot.named_code for u in self.uploads),
             unsaved_variables=_merge_names(u.snapshot.unsaved_variables for u in self.uploads),
             process_local=_merge_names(u.snapshot.process_local for u in self.uploads),
             environment=snapshot.environment or record.launch_environment or {},

@@ -121,6 +121,7 @@ class FailureRecorder:
             detection_seconds=detection_seconds,
             cause=diagnosis.cause,
             error_type=next((failure.error_type for failure in diagnosis.failures.values()), ""),
+            location=next((failure.location for failure in diagnosis.failures.values()), ""),
             ranks=diagnosis.ranks,
             machines=machines,
             message=diagnosis.message,
