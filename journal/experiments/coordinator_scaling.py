@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from stepmark.agent.actions import KillWorker, StartRestore, StartSeal, StartUpload
 from stepmark.agent.machine import AgentMachine
 from stepmark.coordinator import node as production
-from stepmark.coordinator.context import LogEvent
+from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.agent import PreparedPart, Seal, Snapshot, Upload

@@ -2,7 +2,7 @@
 
 import random
 
-from stepmark.coordinator.context import LogEvent
+from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import CoordinatorReport, JobStatus
@@ -22,7 +22,7 @@ class CoordinatorNode(Node):
             self.info, config, priority, rng, coordinator_count=len(host.seed_addresses)
         )
         if cluster.settings.has_gated_uploads:
-            self.machine.context.upload_modes = RandomUploadModes(cluster, rng)
+            self.machine.context.measurements.upload_modes = RandomUploadModes(cluster, rng)
         self._is_advance_scheduled = False
         self._committed = self._proposed = None
         self.call_periodically(config.heartbeat_seconds, self._schedule_tick)
@@ -61,7 +61,7 @@ class CoordinatorNode(Node):
 
     def _handle_tick(self) -> None:
         self._is_advance_scheduled = False
-        self.machine.context.unix_time_offset = self.loop.now - self.read_clock()
+        self.machine.context.clock.set_offset(self.loop.now - self.read_clock())
         try:
             actions = self.machine.handle_tick(self.read_clock())
         finally:  # A wrong commit is reported as such, also if the leader then crashes on it.

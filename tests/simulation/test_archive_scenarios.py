@@ -200,7 +200,7 @@ def test_conflict_during_the_run_does_not_stop_the_job():
     cluster.archive_store.outages.clear()
     leader = cluster.find_leader()
     for node in cluster.list_nodes("coordinator"):
-        node.machine.context.archive_owner = ArchiveOwner(7, None)
+        node.machine.context.launch.set_archive_owner(ArchiveOwner(7, None))
     cluster.crash_node(leader)
     status = wait_for_final_status(cluster)
     assert status.state == "finished" and status.archive.is_abandoned

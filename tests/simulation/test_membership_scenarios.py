@@ -179,8 +179,8 @@ def test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded()
     object_counts, fragment_counts = [], []
     total_counts = []  # With the timeline, whose samples fill up during the first half.
     for commit_count in range(100, 3001, 100):
-        cluster.run_until(lambda n=commit_count: machine.context.event_counts["commit"] >= n, 100)
-        object_counts.append(count_reachable_objects(machine, machine.context.live_timeline))
+        cluster.run_until(lambda n=commit_count: machine.context.events.counts["commit"] >= n, 100)
+        object_counts.append(count_reachable_objects(machine, machine.context.events.live_timeline))
         total_counts.append(count_reachable_objects(machine))
         fragment_counts += (len(host.disk.fragments) for host in cluster.list_hosts("storage"))
     assert sum(segment.size for segment in checker.newest.outputs[0]) > 12_000

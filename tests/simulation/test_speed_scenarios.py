@@ -155,7 +155,7 @@ def test_next_leader_carries_out_a_committed_move_and_avoids_the_slow_spare():
     slow_host = slow_down_rank(cluster, 0, 2.0)
     cluster.run_until(lambda: cluster.list_events("move"))
     cluster.crash_node(
-        max(cluster.list_nodes("coordinator"), key=lambda n: n.machine.context.generation)
+        max(cluster.list_nodes("coordinator"), key=lambda n: n.machine.context.events.generation)
     )
     run_until_restart(cluster)
     assert slow_host in list_spare_hosts(cluster)

@@ -79,7 +79,7 @@ class RankGroup:
             return None
         reports = self.stopped_agents.discount_pauses(now, self.reports)
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
-        latency = self._context.costs.latency_seconds
+        latency = self._context.measurements.costs.latency_seconds
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
         return self.detector.diagnose_failure(now, reports, now - rollback_time)
 
@@ -156,7 +156,7 @@ class RankGroup:
         )
         if trial.phase is TrialPhase.HOLDING and is_held and all(r.reference for r in reports):
             trial.mark_complete()
-            self._history.trial_end_step = _get_snapshot_step(reports)
+            self._history.record_trial_end(_get_snapshot_step(reports))
         is_due = is_local_due = False
         if self.step > self._history.trial_end_step:
             is_due, is_local_due = checkpoints.find_due_levels(now, record)
@@ -237,7 +237,7 @@ class RankGroup:
         self.has_returned = activities == {"returned"}
         if not self.is_running:
             self.is_running = True
-            self._history.recovery_seconds = now - self._start_time
+            self._history.record_recovery(now - self._start_time)
             self._start_time = self._event_time = now
             self.checkpoints.handle_ranks_restored(now)
             self._context.log_event("running", step=self._start_step)

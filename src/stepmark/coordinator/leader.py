@@ -1,7 +1,7 @@
 """Leads one generation, from its write-back until it ends."""
 
 import enum
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -48,16 +48,19 @@ class LeaderDecision(enum.Enum):
     RELEASE_LEADERSHIP = enum.auto()
 
 
+class LeaderServices(NamedTuple):
+    """They last as long as the process, and only one Leader uses them at a time."""
+
+    proposer: Proposer
+    history: FailureHistory
+    membership: Membership
+    operations: Operations
+    recorder: FailureRecorder
+
+
 class Leader:
-    def __init__(
-        self,
-        context: CoordinatorContext,
-        proposer: Proposer,
-        history: FailureHistory,
-        membership: Membership,
-        operations: Operations,
-        recorder: FailureRecorder,
-    ) -> None:
+    def __init__(self, context: CoordinatorContext, services: LeaderServices) -> None:
+        proposer, history, membership, operations, recorder = services
         assert proposer.committed
         self.record = proposer.committed
         """Always committed."""
@@ -117,7 +120,7 @@ class Leader:
         confirmations = (attempt and attempt.confirmation, *(t.confirmation for t in tasks))
         return any(each.handle_reply(reply) for each in confirmations if each)
 
-    def advance_generation(self, now: float) -> LeaderDecision:
+    def advance_generation(self, now: float, job_conflict: str) -> LeaderDecision:
         self._observe_commit(now)
         self._observe_storage(now)
         self._keep_served_outcome()
@@ -128,8 +131,8 @@ class Leader:
             if self._outcome is None and self.record.outcome is None:
                 self.recorder.observe_machines(self.record, self.draining)
                 self.archive.check_owner(self.record)
-                if self._context.job_conflict:
-                    raise StepmarkError(self._context.job_conflict)
+                if job_conflict:
+                    raise StepmarkError(job_conflict)
                 decision = self._advance_job(now)
             if decision is LeaderDecision.CONTINUE:
                 self._advance_rewrites(now)
@@ -399,7 +402,7 @@ class Leader:
         )
         has_garbage = self.rewrites.has_garbage or committer.has_garbage
         is_changed = record is not self.record or self.recorder.needs_write(record)
-        leased_steps = () if outcome else tuple(sorted(self._context.leases))
+        leased_steps = () if outcome else tuple(sorted(self._context.leases.list_steps()))
         is_changed |= not set(leased_steps).issubset(record.leased_steps)
         if not (is_changed or has_garbage or proposer.needs_confirming_write(nodes)):
             return
@@ -426,12 +429,12 @@ class Leader:
             and newest
             and (newest.generation, newest.attempt) == (self.generation, attempt.number)
         ):
-            fields = attempt.describe_commit(context.unix_time - context.unix_time_offset)
+            fields = attempt.describe_commit(context.clock.get_monotonic_time())
             events["commit"] = fields | {"on_demand": self.group is None}
         if record.outcome and record.outcome != self.record.outcome:
             events["outcome"] = {"state": record.outcome.get_launch_outcome().state}
         step = self.group.step if self.group and self.group.is_running else 0
-        return context.live_timeline.encode(context.unix_time, step, **events)
+        return context.events.live_timeline.encode(context.clock.unix_time, step, **events)
 
     def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
         group = self.group

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from stepmark.coordinator.campaign import Campaign
 from stepmark.coordinator.committed_outcome import CommittedOutcome
 from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
-from stepmark.coordinator.drains import should_yield_leadership
-from stepmark.coordinator.leader import Leader, LeaderDecision
+from stepmark.coordinator.handover import Handover
+from stepmark.coordinator.leader import Leader, LeaderDecision, LeaderServices
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.other_jobs import OtherJobs
@@ -20,14 +20,11 @@ from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
 from stepmark.coordinator.scheduling.launches import (
-    is_job_served,
     is_launch_recorded,
     list_finished_launchers,
-    list_serving_minority,
-    list_superseded_launchers,
 )
-from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
+from stepmark.coordinator.term import LeaderTerm
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import (
@@ -39,7 +36,6 @@ from stepmark.protocol.control import (
     JobStatus,
     RecordReply,
 )
-from stepmark.protocol.launch import apply_options
 from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent, StorageReport
@@ -48,10 +44,6 @@ from stepmark.quorum.record import ControlRecord
 
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
 LEASE_SECONDS = 15.0
-MAX_ISOLATED_YIELD_SECONDS = 5.0
-"""Below a reader's timeout, because the other coordinators may be dead."""
-RECORDED_TARGET = "recorded:launch"
-"""Only workers load the target, so a coordinator without one can lead a launch in progress."""
 
 
 class CoordinatorMachine:
@@ -66,12 +58,12 @@ class CoordinatorMachine:
         archive_error: str = "",
     ) -> None:
         self.registry = Registry(config.failure_timeout)
-        self.registry.job_id, self.registry.is_bound = info.job_id, bool(info.job_id)
+        if info.job_id:
+            self.registry.bind_job(info.job_id)
         self.other_jobs = OtherJobs(info, self.registry, config.failure_timeout)
         self.context = context = CoordinatorContext(info, config, self.registry)
         self.proposer = Proposer(info.process_id, config.retry_seconds, context.send)
         self.proposer.accept_bare_majority = config.accept_bare_majority
-        self.leader: Leader | None = None
         self._campaign = Campaign(
             info.process_id,
             priority,
@@ -83,10 +75,7 @@ class CoordinatorMachine:
             coordinator_count,
             archive_error,
         )
-        self._own_config = config
-        """context.config has the options of the launch instead, once it has fixed them."""
         self._committed_outcome = CommittedOutcome(context)
-        self._history = FailureHistory()
         self._recorder = FailureRecorder(context)
         self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
@@ -94,13 +83,16 @@ class CoordinatorMachine:
         self._readers = Readers()
         self._announcement_time = 0.0
         self._report_count = 0
-        self._superseded_launch_ids: tuple[int, ...] = ()
-        self._minority_start_time: float | None = None
-        self._isolation_start_time: float | None = None
-        """None until a leader knows of another coordinator, and after a yield in isolation."""
         self._coordinator_count = coordinator_count
-        self._handover_deadline = float("-inf")
-        """Until then it starts no election, even if its successor has a drain request too."""
+        self._handover = Handover(context, self._operations)
+        self._services = LeaderServices(
+            self.proposer, FailureHistory(), self.membership, self._operations, self._recorder
+        )
+        self._term: LeaderTerm | None = None
+
+    @property
+    def leader(self) -> Leader | None:
+        return self._term.leader if self._term else None
 
     def handle_message(self, now: float, message: CoordinatorMessage) -> bool:
         """Return whether advance() should be called before the next tick."""
@@ -126,9 +118,7 @@ class CoordinatorMachine:
             case Command() if message.job_id not in (0, self.registry.job_id):
                 return False
             case Command(action="lease"):
-                is_new = message.step not in self.context.leases
-                self.context.leases[message.step] = now + LEASE_SECONDS
-                return is_new
+                return self.context.leases.renew_lease(message.step, now + LEASE_SECONDS)
             case Command(action="read"):
                 self._readers.renew_lease(now, message.client_id)
                 return False
@@ -146,22 +136,23 @@ class CoordinatorMachine:
         group = self.leader.group if self.leader else None
         registry.remove_silent_processes(now, group.choose_awaited_agents(now) if group else ())
         self.other_jobs.remove_silent_processes(now)
-        context.leases = {step: end for step, end in context.leases.items() if end > now}
+        context.leases.remove_expired_leases(now)
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
-        may_start_election = not self._is_draining() and not self._is_in_minority(now)
-        self._campaign.advance_election(now, may_start_election and now >= self._handover_deadline)
+        self._campaign.advance_election(now, self._handover.may_start_election(now, proposer.known))
         proposer.handle_reports(now, registry.get_acceptors())
         if proposer.phase is ProposerPhase.LEADING:
-            self._advance_leader(now)
+            self._advance_term(now)
         if proposer.phase is not ProposerPhase.LEADING:
-            self.leader = None
+            if self._term and proposer.is_incumbent:
+                self._term.end_generation()
+            else:
+                self._term = None
             self._operations.discard_edit()
             self._announce_coordinators(now)
             self._committed_outcome.fetch_record(now, registry.get_acceptors())
         proposer.send_messages(now, registry.get_acceptors())
-        actions, context.actions = context.actions, []
-        return actions
+        return context.take_actions()
 
     def is_idle(self, now: float) -> bool:
         """Whether no election, write or recovery is in progress, and no timeout is half over."""
@@ -214,7 +205,7 @@ class CoordinatorMachine:
             holders,
             self._has_quorum(now),
             self.proposer.coordinators,
-            self.context.live_timeline.encode(self.context.unix_time),
+            self.context.events.live_timeline.encode(self.context.clock.unix_time),
             job_id=record.job_id,
             join_digest=self.context.info.join_digest,
         )
@@ -227,8 +218,9 @@ class CoordinatorMachine:
             job_id=self.registry.job_id,
             join_digest=self.context.info.join_digest,
             foreign_machines=self.other_jobs.list_machines(),
-            superseded_launch_ids=self._list_superseded_launch_ids(status),
         )
+        if self._term and (launch_ids := self._term.list_superseded_launch_ids()) is not None:
+            status = replace(status, superseded_launch_ids=launch_ids)
         if (warning := self._campaign.describe_copied_disks()) and status.state not in FINAL_STATES:
             return replace(status, message="; ".join(filter(None, (status.message, warning))))
         return status
@@ -248,8 +240,8 @@ class CoordinatorMachine:
         checkpoint = record.get_newest_checkpoint() if record else None
         missing_quorum = campaign.describe_missing_quorum()
         state: JobState = "waiting" if missing_quorum else "recovering" if record else "starting"
-        counters = {f"{name}_count": float(n) for name, n in context.event_counts.items()}
-        failure_count = context.live_timeline.timeline.count_events("failure")
+        counters = {f"{name}_count": float(n) for name, n in context.events.counts.items()}
+        failure_count = context.events.live_timeline.timeline.count_events("failure")
         counters["failure_count"] = failure_count
         status = JobStatus(
             state="failed" if campaign.unrecoverable.message else state,
@@ -259,7 +251,7 @@ class CoordinatorMachine:
             committed_step=checkpoint.step if checkpoint else 0,
             workers=record.world_size if record else context.config.workers,
             last_commit_age_seconds=(
-                now + context.unix_time_offset - checkpoint.unix_time if checkpoint else None
+                now + context.clock.unix_time_offset - checkpoint.unix_time if checkpoint else None
             ),
             failure_count=failure_count,
             record_sequence=record.version.sequence if record else 0,
@@ -268,14 +260,14 @@ class CoordinatorMachine:
             has_readers=self._readers.has_lease(now),
             drains=record.drains if record else (),
             coordinators=self.proposer.coordinators,
-            counters=counters | context.gauges,
+            counters=counters | context.measurements.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
             superseded_launch_ids=campaign.unrecoverable.launch_ids,
         )
         status = status.add_variables(record) if record else status
         if final_record and (outcome := final_record.outcome):
             return replace(
-                status.add_archive(final_record, context.unix_time),
+                status.add_archive(final_record, context.clock.unix_time),
                 state=outcome.get_launch_outcome().state,
                 message=outcome.get_launch_outcome().message,
                 finished_launch_ids=list_finished_launchers(final_record),
@@ -283,29 +275,13 @@ class CoordinatorMachine:
                 superseded_launch_ids=outcome.launch_ids,
             )
         if include_nodes and status.is_leader:  # The launchers' polls need none of this.
-            encoded = context.live_timeline.encode(context.unix_time)
+            encoded = context.events.live_timeline.encode(context.clock.unix_time)
             status = add_failure_history(status, encoded, self._recorder.log)
         if self.leader is None or not status.is_leader:
             return status
         if include_nodes:
             status = replace(status, profile=get_profile(self.leader))
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
-
-    def _list_superseded_launch_ids(self, status: JobStatus) -> tuple[int, ...]:
-        """A leader whose launcher got SIGTERM is about to exit, so new launchers wait for that."""
-        if not (self.leader and (outcome := self.leader.get_outcome())):
-            return status.superseded_launch_ids
-        info, drains = self.context.info, self._operations.list_drains()
-        is_exiting = info.launch_id in outcome.launch_ids and any(
-            drain.is_forced and drain.launcher == (info.machine, info.launch_id) for drain in drains
-        )
-        if is_exiting:
-            return outcome.launch_ids
-        if is_job_served(self.context, self.leader.record):
-            return ()
-        return (
-            list_serving_minority(self.context, self.leader.record) or self._superseded_launch_ids
-        )
 
     def _find_final_record(self) -> ControlRecord | None:
         """Return the record that has ended this launch, if no leader can be elected."""
@@ -339,7 +315,7 @@ class CoordinatorMachine:
             if now - self._clock > self.context.config.failure_timeout / 2:
                 self.proposer.require_proof()
         self._clock = now
-        self.context.unix_time = now + self.context.unix_time_offset
+        self.context.clock.unix_time = now + self.context.clock.unix_time_offset
 
     def _announce_coordinators(self, now: float) -> None:
         """A restarted node knows only its seed addresses, which may not include the leader's."""
@@ -349,81 +325,25 @@ class CoordinatorMachine:
             for info in registry.list_processes():
                 self.context.send(info.process_id, message)
 
-    def _is_draining(self) -> bool:
-        """Whether it is draining and another coordinator can take over. No other creates a job."""
-        known = self.proposer.known
-        complete = [drain for drain in known.drains if drain.is_complete] if known else []
-        drains = complete + self._operations.list_drains()
-        return bool(self.registry.job_id) and should_yield_leadership(self.context, drains)
-
-    def _is_in_minority(self, now: float) -> bool:
-        """Whether another coordinator has long reached enough agents while this one has not."""
-        config, registry = self.context.config, self.registry
-        others = max((r.agent_count for r in registry.coordinators.values()), default=0)
-        is_in_minority = len(registry.agents) < config.workers <= others
-        self._minority_start_time = (self._minority_start_time or now) if is_in_minority else None
-        return now - (self._minority_start_time or now) > 2 * config.failure_timeout
-
-    def _should_yield_in_isolation(self, now: float, record: ControlRecord) -> bool:
-        """Whether it has long had too few agents, and no report of the other coordinators.
-
-        These may reach enough agents, or be dead, so it yields only once until it hears one again.
-        """
-        config, registry = self.context.config, self.registry
-        if not registry.coordinators and self._isolation_start_time is None:
-            return False
-        lacks_agents = len(registry.agents) < config.workers and not record.outcome
-        if registry.coordinators or not (lacks_agents and self._has_quorum(now)):
-            self._isolation_start_time = now
-        if now - (self._isolation_start_time or now) <= 2 * config.failure_timeout:
-            return False
-        self._isolation_start_time = None
-        return True
-
-    def _get_launch_config(self) -> JobConfig:
-        record, config = self.proposer.committed, self._own_config
-        if not (requirements := record and get_requirements(self.context, record)):
-            return config
-        config = replace(config, target=config.target or RECORDED_TARGET)
-        return apply_options(config, requirements.options)
-
-    def _advance_leader(self, now: float) -> None:
-        context, proposer = self.context, self.proposer
-        config = self._get_launch_config()
-        if config.archive_destination != self._own_config.archive_destination:
-            context.archive_owner = None
-        if self.leader is None or self.leader.generation != proposer.generation:
-            context.config = config
-            self.leader = Leader(
-                context, proposer, self._history, self.membership, self._operations, self._recorder
-            )
-            self.registry.job_id, self.registry.is_bound = self.leader.record.job_id, True
-            self._superseded_launch_ids = list_superseded_launchers(context, self.leader.record)
-            if not context.generation and is_launch_recorded(context, self.leader.record):
-                for step in self.leader.record.leased_steps:  # Their renewals may not have arrived.
-                    context.leases.setdefault(step, now + READER_TIMEOUT_SECONDS)
-            if not context.generation and self._coordinator_count > 1:
-                self._isolation_start_time = now
-            context.generation = proposer.generation
-            self._recorder.start_generation(now, self.leader.record)
-            context.log_event(
-                "generation",
-                leader=context.info.name,
-                launch_id=context.info.launch_id,
-                uptime_seconds=now - self.registry.start_time,
-            )
-        is_creator = self._campaign.created_job_id == self.registry.job_id
-        context.job_conflict = self.other_jobs.find_conflict(now, self.leader.record, is_creator)
-        # A generation has one configuration, because its parts keep values that they derive.
-        decision = LeaderDecision.START_GENERATION
-        if config == context.config:
-            decision = self.leader.advance_generation(now)
-        if self._should_yield_in_isolation(now, self.leader.record):
-            decision = LeaderDecision.RELEASE_LEADERSHIP
-            self._handover_deadline = now + min(config.failure_timeout, MAX_ISOLATED_YIELD_SECONDS)
-        elif decision is LeaderDecision.RELEASE_LEADERSHIP:
-            self._handover_deadline = now + config.failure_timeout
+    def _advance_term(self, now: float) -> None:
+        proposer, record = self.proposer, self.proposer.committed
+        assert record
+        term = self._term = self._term or self._start_term(now, record)
+        is_creator = self._campaign.created_job_id == record.job_id
+        job_conflict = self.other_jobs.find_conflict(now, record, is_creator)
+        decision = term.advance_term(now, record, job_conflict)
+        decision = self._handover.revise_decision(now, decision, record, self._has_quorum)
         if decision is LeaderDecision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)
-        elif decision is LeaderDecision.RELEASE_LEADERSHIP or self._is_in_minority(now):
+        elif decision is LeaderDecision.RELEASE_LEADERSHIP:
             proposer.release_leadership(self.registry.get_acceptors())
+
+    def _start_term(self, now: float, record: ControlRecord) -> LeaderTerm:
+        context = self.context
+        self.registry.bind_job(record.job_id)
+        if not context.events.generation:
+            if is_launch_recorded(context, record):  # The renewals may not have arrived.
+                context.leases.inherit_leases(record.leased_steps, now + READER_TIMEOUT_SECONDS)
+            if self._coordinator_count > 1:
+                self._handover.expect_other_coordinators(now)
+        return LeaderTerm(context, self._services)

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from stepmark.coordinator.context import LogEvent
+from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine, CoordinatorMessage
 from stepmark.coordinator.registry import Report
 from stepmark.errors import StepmarkError
@@ -90,7 +90,8 @@ class CoordinatorNode:
     async def run(self, listener: socket.socket) -> None:
         gc.set_threshold(GC_THRESHOLD)
         if self._config.job.target and (url := self._config.job.archive_destination):
-            threading.Thread(target=self._read_archive_owner, args=(url,), daemon=True).start()
+            loop = asyncio.get_running_loop()
+            threading.Thread(target=self._read_archive_owner, args=(url, loop), daemon=True).start()
         await serve_channels(listener, self._config.credentials, self._serve_channel, self._tasks)
         self._tasks.create_task(self._send_heartbeats())
         if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
@@ -117,7 +118,7 @@ class CoordinatorNode:
         self._machine.other_jobs.joined_job_ids.add(message.job_id)
         self._links.add_addresses(message.coordinators)
 
-    def _read_archive_owner(self, url: str) -> None:
+    def _read_archive_owner(self, url: str, loop: asyncio.AbstractEventLoop) -> None:
         """Nothing waits for this thread, so an unreachable store delays no step and no exit."""
         from stepmark.parts.archive_update import read_archive_owner  # Slow to import.
         from stepmark.parts.external_directory import open_external_directory
@@ -126,10 +127,10 @@ class CoordinatorNode:
         with suppress(Exception):  # The first copy reports it. Backends share no base class.
             owner = read_archive_owner(open_external_directory(url, max_retries=2))
             if time.monotonic() < deadline:
-                self._machine.context.archive_owner = owner
+                loop.call_soon_threadsafe(self._machine.context.launch.set_archive_owner, owner)
 
     def _handle_tick(self, now: float) -> None:
-        self._machine.context.unix_time_offset = time.time() - now
+        self._machine.context.clock.set_offset(time.time() - now)
         self._polled_status = None
         for action in self._machine.handle_tick(now):
             if isinstance(action, LogEvent):

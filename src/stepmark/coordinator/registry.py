@@ -68,6 +68,12 @@ class Registry:
         self._report_times: dict[int, float] = {}
         self._first_report_times: dict[int, float] = {}
 
+    def bind_job(self, job_id: int) -> None:
+        self.job_id, self.is_bound = job_id, True
+
+    def set_start_time(self, now: float) -> None:
+        self.start_time = now
+
     def add_report(self, now: float, report: Report) -> bool:
         """Return whether the report calls for a decision before the next tick."""
         process_id = report.info.process_id

@@ -36,7 +36,7 @@ def add_leader_status(
     for report in group.reports if group else ():  # Without a spare, it may have kept a rank.
         quarantines.pop(report.info.machine, None)
     return replace(
-        status.add_archive(leader.record, context.unix_time, leader.archive.get_error()),
+        status.add_archive(leader.record, context.clock.unix_time, leader.archive.get_error()),
         state=state,
         message=message,
         is_leader=True,

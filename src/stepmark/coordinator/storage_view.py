@@ -21,8 +21,8 @@ class StorageView:
         self, record: ControlRecord, group: RankGroup | None, draining: set[int]
     ) -> StorageMap:
         registry = self._context.registry
-        slow_machines = self._context.slow_machines
-        weights = self._context.receiver_weights
+        slow_machines = self._context.measurements.slow_machines
+        weights = self._context.measurements.receiver_weights
         spares = self._get_spare_storage(record, group) if group and group.is_running else None
         abort_count = self._count_aborts_since_commit(record)
         inputs = (
@@ -55,14 +55,18 @@ class StorageView:
         return self._map
 
     def _count_aborts_since_commit(self, record: ControlRecord) -> int:
-        total_count, step = self._context.event_counts["abort"], record.get_committed_step()
+        total_count, step = self._context.events.counts["abort"], record.get_committed_step()
         if step != self._committed_step:
             self._committed_step, self._abort_count_at_commit = step, total_count
         return total_count - self._abort_count_at_commit
 
     def _get_spare_storage(self, record: ControlRecord, group: RankGroup) -> SpareStorage | None:
         retained = [(checkpoint.step, checkpoint.pinned) for checkpoint in record.checkpoints]
-        inputs = (self._context.registry.storage_revision, retained, len(self._context.leases))
+        inputs = (
+            self._context.registry.storage_revision,
+            retained,
+            len(self._context.leases.list_steps()),
+        )
         if inputs != self._spare_inputs and (times := group.reports[0].step_times):
             self._spare_inputs = inputs
             self._spare_storage = plan_spare_storage(

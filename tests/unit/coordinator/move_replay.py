@@ -106,7 +106,7 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
         window = planning.take(range(group.step - sample_count, group.step), axis=0, mode="wrap")
         group.reports = summarize_window(window[:, machines], machines)
         seconds = stride * group.reports[0].step_times.step_seconds
-        context.config = JobConfig(speed_sample_seconds=seconds)
+        context.launch.start_generation(JobConfig(speed_sample_seconds=seconds))
         moves.plan_batch(group.step * 1e3, record, group, set())  # Every call is due.
         if moves.batch:
             for move in moves.batch:

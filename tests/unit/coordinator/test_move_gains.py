@@ -78,7 +78,9 @@ def test_rank_leaves_a_slow_machine_at_the_first_measurement(slowness):
 
 def test_measured_cost_of_a_held_commit_prevents_a_move(monkeypatch):
     def create_context(*arguments):
-        return CoordinatorContext(*arguments, held_commit_seconds=60.0)
+        context = CoordinatorContext(*arguments)
+        context.measurements.held_commit_seconds = 60.0
+        return context
 
     monkeypatch.setattr(move_replay, "CoordinatorContext", create_context)
     assert replay_job(generate_trace(0), 24, 420).move_steps == []

@@ -22,7 +22,7 @@ class Cluster:
         }
         config, registry = SimpleNamespace(failure_timeout=1), SimpleNamespace(agents=self.agents)
         self.listings = SpareListings(
-            SimpleNamespace(config=config, registry=registry, generation=1)
+            SimpleNamespace(config=config, registry=registry, events=SimpleNamespace(generation=1))
         )
 
     def request_probe(self, rank, key, includes_ranks=False):

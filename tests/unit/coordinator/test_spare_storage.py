@@ -90,7 +90,7 @@ def test_spare_takes_as_much_of_a_gated_upload_as_the_fastest_rank():
     context, record, group = create_job(10, 120)
     times = SimpleNamespace(step_seconds=2.0)
     group.reports = [SimpleNamespace(info=r.info, step_times=times) for r in group.reports]
-    context.receiver_weights = {f"m{rank}": 1 + rank % 2 for rank in range(RANK_COUNT)}
+    context.measurements.receiver_weights = {f"m{rank}": 1 + rank % 2 for rank in range(RANK_COUNT)}
     storage = StorageView(context).get_map(record, group, set())
     assert storage.get_paced_placement("m0", 0, RANK_COUNT) is None
     placements = [storage.get_placement(f"m{rank}", 0.0) for rank in range(RANK_COUNT)]

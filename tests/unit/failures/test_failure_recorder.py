@@ -92,5 +92,5 @@ def test_log_stays_small_and_its_entries_expire():
     assert len(recorder.log.entries) == 48
     record = replace(RECORD, checkpoints=(Checkpoint(6, 1, 1, 0.0, ()),))
     recorder.advance_clock(4000, record, is_running=True)
-    failure_count = recorder._context.live_timeline.timeline.count_events("failure")
+    failure_count = recorder._context.events.live_timeline.timeline.count_events("failure")
     assert (recorder.log.entries, failure_count) == ((), 100)

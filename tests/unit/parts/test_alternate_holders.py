@@ -41,7 +41,7 @@ def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc", ab
     context = CoordinatorContext(None, JobConfig(), registry)
     storage_view, record = StorageView(context), ControlRecord(JOB_ID, NO_VERSION, 1, ())
     storage_view.get_map(record, None, set())
-    context.event_counts["abort"] += abort_count
+    context.events.counts["abort"] += abort_count
     placement = storage_view.get_map(record, None, set()).get_placement("storage-1", 0.0)
     view = BlockView(memoryview(random.Random(0).randbytes(size)))
     key = ObjectKey(GENERATION, size, 0, "part")

@@ -67,11 +67,9 @@ class ArchiveSchedule:
 
     def check_owner(self, record: ControlRecord) -> None:
         """Raise UsageError if a launch starts with a URL that holds another job or history."""
-        context, state = self._context, record.archive
-        context.has_started_launch |= record.launch_generation == self._generation
-        if not (self._url and context.has_started_launch and context.archive_owner):
+        owner, state = self._context.launch.take_archive_owner(record), record.archive
+        if not (self._url and owner):
             return
-        owner, context.archive_owner = context.archive_owner, None
         is_first = state.step is None or state.url != self._url
         if is_first and (refusal := owner.find_refusal(record, self._url)):
             raise UsageError(refusal)
@@ -292,7 +290,7 @@ class ArchiveSchedule:
         if copy:
             copy.is_retrying = self._was_retrying
         self.copy, self._retry_time = copy, 0.0
-        self._context.archiving_step = copy.checkpoint.step if copy else None
+        self._context.leases.set_archiving_step(copy.checkpoint.step if copy else None)
         if copy is None:
             self._ranking.clear_exclusions()
 

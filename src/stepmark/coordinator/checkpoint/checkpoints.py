@@ -6,7 +6,6 @@ continues as the current one.
 """
 
 import math
-import statistics
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -14,18 +13,16 @@ from msgspec.structs import replace
 from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.intervals import (
-    CheckpointCosts,
     Intervals,
     choose_intervals,
     estimate_machine_loss_share,
     estimate_seconds_between_failures,
 )
 from stepmark.coordinator.checkpoint.placement import StorageMap
-from stepmark.coordinator.checkpoint.slow_machines import choose_slow_machines
 from stepmark.coordinator.checkpoint.upload_mode import LossModel
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.scheduling.speeds import measure_ranks
-from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
+from stepmark.coordinator.launch_state import MilestoneRetry
+from stepmark.protocol.agent import AgentReport, Permit, Snapshot
 from stepmark.quorum.record import ControlRecord
 
 PROGRESS_TIMEOUTS = 4
@@ -46,7 +43,7 @@ class Checkpoints(Committer):
         super().__init__(context, record.version.generation, allocate_attempt)
         self.committed: Snapshot | None = None
         """Rank 0's snapshot in the last checkpoint that this generation committed."""
-        self.last_error, context.milestone_error = context.milestone_error, ""
+        self._abort_count, self.last_error = context.launch.take_milestone_retry()
         self.aborted_milestone = 0
         """Its step. The ranks have passed it, so only a new generation can commit it."""
         self.boundary_time = now
@@ -58,7 +55,7 @@ class Checkpoints(Committer):
         self._next_attempt: CheckpointAttempt | None = None
         self._proposed_reports: list[AgentReport] = []
         self._request_interval_seconds: float | None = None
-        self._abort_count, context.milestone_abort_count = context.milestone_abort_count, 0
+        self._measurements = context.measurements
         self._is_retry_due = self._was_hold_aborted = False
         self._retry_time = now + self._get_retry_delay() * bool(self._abort_count)
         self._hold_time: float | None = None
@@ -67,7 +64,7 @@ class Checkpoints(Committer):
         config = self._context.config
         if record.running_generation != self._generation:  # No local snapshot would be eligible.
             config = replace(config, local_snapshots=False, snapshot_seconds=None)
-        return choose_intervals(config, record, self._context.costs)
+        return choose_intervals(config, record, self._measurements.costs)
 
     def find_due_levels(self, now: float, record: ControlRecord) -> tuple[bool, bool]:
         """Return whether a checkpoint is due, and whether a local snapshot is."""
@@ -139,7 +136,7 @@ class Checkpoints(Committer):
         if attempt.is_local and attempt.uploads:
             self._close_attempt()
             self._complete_local_attempt(attempt)
-            self._update_slow_machines(reports)
+            self._measurements.update_slow_machines(reports)
             return
         if may_overlap and not attempt.is_local and now >= self._retry_time:
             self._open_next_attempt(attempt, reports)
@@ -156,7 +153,7 @@ class Checkpoints(Committer):
         """Add the manifest if it is ready. The caller must propose the result."""
         updated = self._add_manifest(now, record, reports, storage)
         if self.attempt and updated is not record:
-            self._update_slow_machines(reports)
+            self._measurements.update_slow_machines(reports)
             self._proposed_reports = reports
         return updated
 
@@ -170,26 +167,23 @@ class Checkpoints(Committer):
 
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
         assert attempt.snapshot_time is not None
-        metrics = attempt.log_commit(now, slow_machine_count=len(self._context.slow_machines))
-        self._context.gauges.update(metrics)
-        self._update_costs(attempt.uploads, now - attempt.snapshot_time)
-        self._context.upload_modes.add_commit(
+        metrics = attempt.log_commit(now, slow_machine_count=len(self._measurements.slow_machines))
+        self._measurements.add_snapshots(attempt.uploads, metrics, now - attempt.snapshot_time)
+        self._measurements.upload_modes.add_commit(
             self._proposed_reports, attempt.gated_bytes_per_second > 0, now - attempt.snapshot_time
         )
         is_requested = self.committed and self.permit and not self.permit.due
         interval_seconds = attempt.snapshot_time - self.boundary_time
         self._request_interval_seconds = interval_seconds if is_requested else None
         self.committed = attempt.uploads[0].snapshot
-        if self.committed.held:
-            self._context.held_commit_seconds = now - attempt.snapshot_time
         self.boundary_time = attempt.snapshot_time
         self.local_time = max(self.local_time, attempt.snapshot_time)
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
 
     def _plan_gating(self, attempt: CheckpointAttempt, record: ControlRecord) -> None:
         """The retry of an aborted attempt is late already, and a given rate is a limit."""
-        config, modes = self._context.config, self._context.upload_modes
-        self._context.receiver_weights = {}
+        config, modes = self._context.config, self._measurements.upload_modes
+        self._measurements.select_receiver_weights(is_gated=False)
         if self._abort_count or config.upload_bytes_per_second:
             return
         interval_seconds = (
@@ -201,10 +195,10 @@ class Checkpoints(Committer):
         mean_seconds = min(config.seconds_between_failures, observed_seconds)
         if self.get_intervals(record).snapshot_seconds:
             mean_seconds /= estimate_machine_loss_share(record)
-        model = LossModel(self._context.costs.snapshot_seconds, mean_seconds, interval_seconds)
+        model = LossModel(self._measurements.costs.snapshot_seconds, mean_seconds, interval_seconds)
         if rate := modes.choose_gated_rate(model):
             attempt.enable_gating(rate)
-            self._context.receiver_weights = modes.receiver_weights
+            self._measurements.select_receiver_weights(is_gated=True)
 
     def _is_reference_overdue(self, now: float, reports: list[AgentReport], hold: bool) -> bool:
         """A held snapshot ends the generation even if hold has been withdrawn since."""
@@ -253,9 +247,8 @@ class Checkpoints(Committer):
     def _complete_local_attempt(self, attempt: CheckpointAttempt) -> None:
         metrics, step = attempt.compute_snapshot_metrics(), attempt.uploads[0].snapshot.step
         self._retain_set(attempt, step)
-        self._context.gauges.update(metrics)
-        self._update_costs(attempt.uploads, self._context.costs.latency_seconds)
-        now = self._context.unix_time - self._context.unix_time_offset
+        self._measurements.add_snapshots(attempt.uploads, metrics)
+        now = self._context.clock.get_monotonic_time()
         self._context.log_event(
             "snapshot",
             step=step,
@@ -265,23 +258,6 @@ class Checkpoints(Committer):
             **metrics,
         )
 
-    def _update_costs(self, uploads: list[Upload], latency_seconds: float) -> None:
-        self._context.costs = CheckpointCosts(
-            statistics.median(upload.snapshot.cost_seconds for upload in uploads),
-            statistics.median(upload.snapshot.local_cost_seconds for upload in uploads),
-            latency_seconds,
-        )
-
-    def _update_slow_machines(self, reports: list[AgentReport]) -> None:
-        """Call this only when an attempt ends, because a change rebuilds every directive."""
-        if (measured := measure_ranks(reports, minimum_samples=1)) is None:
-            return
-        context = self._context
-        cost, _, latency = context.costs
-        slowdown = cost / latency if latency else 0.0
-        work = zip(measured.machines, measured.work, strict=True)
-        context.slow_machines = choose_slow_machines(work, context.slow_machines, slowdown)
-
     def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
         self.last_error = f"the last checkpoint was aborted: {reason}"
         self._retry_time = now + self._get_retry_delay()
@@ -290,7 +266,7 @@ class Checkpoints(Committer):
         snapshot = attempt.first_snapshot
         if snapshot and not snapshot.final and self._context.config.is_milestone(snapshot.step):
             self.aborted_milestone = snapshot.step
-            self._context.milestone_abort_count = self._abort_count
-            self._context.milestone_error = self.last_error
+            retry = MilestoneRetry(self._abort_count, self.last_error)
+            self._context.launch.set_milestone_retry(retry)
         self._is_retry_due |= not attempt.is_local
         return reason

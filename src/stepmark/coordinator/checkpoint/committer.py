@@ -89,7 +89,7 @@ class Committer(abc.ABC):
     ) -> ControlRecord:
         """Return record itself unless the attempt is prepared. The caller must propose another."""
         if self.attempt and self._is_prepared():
-            unix_time = now + self._context.unix_time_offset
+            unix_time = now + self._context.clock.unix_time_offset
             try:
                 record = self.attempt.add_checkpoint(record, reports, storage, unix_time)
                 self._attempt_phase = AttemptPhase.PROPOSED

@@ -33,7 +33,8 @@ def append_checkpoint(
 
 def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
     newest = record.checkpoints[-record.get_keep_count() :]
-    steps = {*(checkpoint.step for checkpoint in newest), *context.leases, context.archiving_step}
+    leases = context.leases
+    steps = {*(c.step for c in newest), *leases.list_steps(), leases.archiving_step}
     kept = (c for c in record.checkpoints if c.pinned or c.is_milestone or c.step in steps)
     return replace(record, checkpoints=tuple(kept))
 

@@ -6,7 +6,6 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.live_timeline import LiveTimeline
 from stepmark.coordinator.recovery.attribution import Attribution, is_single_host
 from stepmark.coordinator.recovery.failures import FailureDiagnosis
 from stepmark.coordinator.scheduling.launches import is_launch_recorded
@@ -45,7 +44,7 @@ class FailureRecorder:
         if is_imported or record.failure_log.generation > self.log.generation:
             self.log, self.reached_step = record.failure_log, 0
             self._inherited_agents = {}
-            self._context.live_timeline = LiveTimeline(record.timeline)
+            self._context.events.continue_timeline(record.timeline)
             self._stored_event_count = self._count_stored_events()
             if self.log.leader_machine:
                 self._add_interruption_time()
@@ -199,13 +198,13 @@ class FailureRecorder:
         self.log = replace(self.log, interruption_times=tuple(times[-MAX_INTERRUPTIONS:]))
 
     def _count_stored_events(self) -> int:
-        return sum(map(self._context.live_timeline.timeline.count_events, STORED_EVENTS))
+        return sum(map(self._context.events.live_timeline.timeline.count_events, STORED_EVENTS))
 
     def _log_lost_leader(self, machine: str) -> None:
         """The ranks are not fenced yet, so their reports show how far they got, and when."""
         context, registry = self._context, self._context.registry
-        state = context.live_timeline.timeline.builder_state
-        step, detection_seconds = 0, max(0.0, context.unix_time - state.last_unix_time)
+        state = context.events.live_timeline.timeline.builder_state
+        step, detection_seconds = 0, max(0.0, context.clock.unix_time - state.last_unix_time)
         for key, report in registry.agents.items():
             position = report.failure or report.progress
             if position.step and position.generation >= state.generation:

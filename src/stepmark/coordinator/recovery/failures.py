@@ -56,6 +56,19 @@ class FailureHistory:
     trial_end_step: int = -1
     """No checkpoint becomes due until the trial restore has repeated this step."""
 
+    def take_evicted_agents(self) -> set[int]:
+        evicted, self.evicted = self.evicted, set()
+        return evicted
+
+    def record_recovery(self, seconds: float) -> None:
+        self.recovery_seconds = seconds
+
+    def record_tolerated_wait(self, seconds: float) -> None:
+        self.longest_tolerated_wait = max(self.longest_tolerated_wait, seconds)
+
+    def record_trial_end(self, step: int) -> None:
+        self.trial_end_step = step
+
     def list_broken_links(self, now: float) -> set[Link]:
         self.broken_links = {link: end for link, end in self.broken_links.items() if end > now}
         return set(self.broken_links)
@@ -222,9 +235,7 @@ class FailureDetector:
             if delay >= timeout or hung_seconds >= max(limit, self._get_timeout(report, 0.0)):
                 overdue.append(rank)
         if not repeated_wait:  # A step that stalled again after an eviction has now ended.
-            history.longest_tolerated_wait = max(
-                history.longest_tolerated_wait, self._repeated_wait
-            )
+            history.record_tolerated_wait(self._repeated_wait)
         self._repeated_wait = repeated_wait
         self.lagging_ranks, self.suspected_ranks = tuple(lagging), tuple(suspected)
         if not overdue:

@@ -105,7 +105,7 @@ class GroupFormation:
         fingerprint = record.input_fingerprint
         if checkpoint is None and not fingerprint:
             fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
-        evicted, history.evicted = history.evicted, set()
+        evicted = history.take_evicted_agents()
         recovers = is_recovery(self._context, record)
         accepted_changes = list_accepted_changes(self._context, record)
         environment = omit_libraries(requirements.environment)  # References digest it.

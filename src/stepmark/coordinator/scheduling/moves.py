@@ -99,7 +99,7 @@ class Moves:
         """Return the seconds from a held snapshot until the next generation runs."""
         size = max((part.size for c in record.checkpoints[-1:] for part in c.parts), default=0)
         transfer_seconds = size / DOWNLOAD_BYTES_PER_SECOND
-        commit_seconds = self._context.held_commit_seconds or (
+        commit_seconds = self._context.measurements.held_commit_seconds or (
             TRANSFERS_PER_COMMIT * transfer_seconds + step_seconds
         )
         election_seconds = self._context.config.retry_seconds

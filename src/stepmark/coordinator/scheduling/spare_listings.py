@@ -40,7 +40,11 @@ class SpareListings:
         answers, pending = [], {}
         for process_id, report in agents.items():
             listing = report.spare_listing
-            totals = listing.totals if listing and listing.generation == context.generation else {}
+            totals = (
+                listing.totals
+                if listing and listing.generation == context.events.generation
+                else {}
+            )
             answers.append(totals)
             probes_of_agent = () if report.load_error else self.select_probes(report.info.machine)
             if any(probe.key not in totals for probe in probes_of_agent):

@@ -61,7 +61,7 @@ def plan_spare_storage(
     )
     upload_seconds = min(MAX_UPLOAD_SECONDS, UPLOAD_INTERVAL_FRACTION * interval)
     max_share = min(1 / width, RECEIVE_BYTES_PER_SECOND * upload_seconds / size)
-    checkpoint_count = record.get_keep_count() + 1 + len(context.leases)
+    checkpoint_count = record.get_keep_count() + 1 + len(context.leases.list_steps())
     checkpoint_count += config.archive_destination is not None
     checkpoint_count += sum(c.pinned or c.is_milestone for c in record.checkpoints)
     retained_bytes = checkpoint_count * size + count_stored_bytes(record.iterate_output_objects())

@@ -1,0 +1,50 @@
+"""What a coordinator has measured of snapshots and uploads. A new generation starts with it."""
+
+import statistics
+
+from stepmark.coordinator.checkpoint.intervals import CheckpointCosts
+from stepmark.coordinator.checkpoint.slow_machines import choose_slow_machines
+from stepmark.coordinator.checkpoint.upload_mode import UploadModes
+from stepmark.coordinator.scheduling.speeds import measure_ranks
+from stepmark.protocol.agent import AgentReport, Upload
+
+
+class CommitMeasurements:
+    """Only Checkpoints calls its methods."""
+
+    def __init__(self) -> None:
+        self.gauges: dict[str, float] = {}
+        """For the status and the metrics. No decision reads them."""
+        self.costs = CheckpointCosts()
+        self.held_commit_seconds: float | None = None
+        """The latency of the last commit that the ranks waited for."""
+        self.upload_modes = UploadModes()
+        self.slow_machines: frozenset[str] = frozenset()
+        """They receive no fragments while the ranks step."""
+        self.receiver_weights: dict[str, float] = {}
+        """By machine, if the next upload is gated."""
+
+    def add_snapshots(
+        self, uploads: list[Upload], metrics: dict[str, float], commit_seconds: float | None = None
+    ) -> None:
+        """commit_seconds is None for local snapshots."""
+        self.gauges.update(metrics)
+        self.costs = CheckpointCosts(
+            statistics.median(upload.snapshot.cost_seconds for upload in uploads),
+            statistics.median(upload.snapshot.local_cost_seconds for upload in uploads),
+            self.costs.latency_seconds if commit_seconds is None else commit_seconds,
+        )
+        if commit_seconds is not None and uploads[0].snapshot.held:
+            self.held_commit_seconds = commit_seconds
+
+    def select_receiver_weights(self, is_gated: bool) -> None:
+        self.receiver_weights = self.upload_modes.receiver_weights if is_gated else {}
+
+    def update_slow_machines(self, reports: list[AgentReport]) -> None:
+        """Call this only when an attempt ends, because a change rebuilds every directive."""
+        if (measured := measure_ranks(reports, minimum_samples=1)) is None:
+            return
+        cost, _, latency = self.costs
+        slowdown = cost / latency if latency else 0.0
+        work = zip(measured.machines, measured.work, strict=True)
+        self.slow_machines = choose_slow_machines(work, self.slow_machines, slowdown)
