@@ -43,6 +43,8 @@ class Settings:
     """False gives the quorums of a cluster in which every host has a storage node."""
     step_count: int = 30
     step_seconds: float = 0.3
+    setup_seconds: float = 0.0
+    """Of the code before the loop, in each generation."""
     step_noise: float | None = None
     """The deviation of a step's log duration. With None, speeds neither differ nor are reported."""
     rank_weights: dict[int, float] = field(default_factory=dict)

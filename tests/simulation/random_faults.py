@@ -17,6 +17,7 @@ from tests.simulation.domain_faults import DOMAIN_SIZES, DomainFaults
 from tests.simulation.event_loop import Disk, Host
 from tests.simulation.late_damage import LateDamage
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
+from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
 from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
 
 FAULT_SECONDS = 10.0
@@ -42,6 +43,8 @@ DISK_FAULT_SEEDS = range(41_000_000, 42_000_000)
 """With these seeds, disks also fail reads, hang and fill up, some or all at once."""
 DOMAIN_SEEDS = range(43_000_000, 44_000_000)
 """These seeds add uneven domains, a copied disk, and the losses that the status allows."""
+NOTICE_SEEDS = range(47_000_000, 48_000_000)
+"""With these seeds, many machines get SIGTERM and lose their disks. No other disk is damaged."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -132,6 +135,10 @@ def create_faulty_cluster(seed: int) -> Cluster:
         sizes = rng.choice(DOMAIN_SIZES)
         settings.options["checkpoint_steps"] = rng.choice((1, 2, 5))
         settings = replace(settings, storage_nodes=sum(sizes), step_count=rng.randint(40, 70))
+    if seed in NOTICE_SEEDS:
+        cluster = Cluster(draw_notice_settings(settings, rng), seed)
+        NoticeFaults(cluster, rng)
+        return cluster
     cluster = Cluster(settings, seed)
     if seed in DOMAIN_SEEDS:
         domain_faults = DomainFaults(cluster, rng, sizes, FAULT_SECONDS)

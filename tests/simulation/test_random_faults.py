@@ -31,6 +31,7 @@ from tests.simulation.random_faults import (
     GATED_SEEDS,
     LATE_DAMAGE_SEEDS,
     MOVING_SEEDS,
+    NOTICE_SEEDS,
     SHARING_SEEDS,
     SLOW_UPLOAD_SEEDS,
     VARIABLE_SEEDS,
@@ -225,6 +226,14 @@ def test_job_in_uneven_domains_survives_a_copied_disk_and_the_losses_that_it_rep
     events = [event for result in results for event in result.events]
     assert any(event.name == "copied_disk_mounted" for event in events)
     assert {len(e.fields["domains"]) for e in events if e.name == "domains_lost"} == {1, 2}
+
+
+def test_job_survives_the_machines_that_lose_their_disks_after_a_notice():
+    results = [run_seed(seed) for seed in NOTICE_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    events = [event for result in results for event in result.events]
+    assert {"drain", "relaunch"} <= {event.name for event in events}
+    assert {event.fields["has_exited"] for event in events if event.name == "reclaimed"} == {True}
 
 
 def test_empty_disks_do_not_decide_which_history_is_the_jobs():

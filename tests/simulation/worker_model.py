@@ -111,6 +111,8 @@ class Session:
     def run(self) -> Iterator[None]:
         machine, checker = self._machine, self._cluster.checker
         self._set_activity("starting")
+        if setup_seconds := self._cluster.settings.setup_seconds:
+            yield from self._wait_until(lambda _: False, setup_seconds)
         if self._assignment.start_step is not None:
             yield from self._restore_snapshot()
         checker.observe_start(self._generation, self._rank, machine.step, self._state)

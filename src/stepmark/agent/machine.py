@@ -373,5 +373,6 @@ class AgentMachine:
             rewrite_progress=self.rewrite_progress,
             retries_import=self._retries_import(),
             suspended_seconds=self._get_suspended_seconds(now),
+            has_restored=bool(directive.assignment and buffers.restored),
         )
         return [Publish(report)]

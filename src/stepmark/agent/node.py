@@ -117,6 +117,9 @@ class AgentNode:
             self._machine.transferred_bytes = upload.total_bytes
             if progress.activity in ("holding", "throttled") or (permit and permit.hold):
                 upload.bytes_per_second = None  # The ranks wait for its end.
+        if self._machine.directive.has_deadline:
+            for task in self._running.keys() & {"upload", "rewrite"}:
+                self._running[task].bytes_per_second = None
         if archive := self._running.get("archive"):
             self._machine.archive_progress = archive.total_bytes
         if rewrite := self._running.get("rewrite"):
@@ -245,9 +248,9 @@ class AgentNode:
         bytes_per_second: float | None = None,
         gating: Gating | None = None,
     ) -> None:
-        self._running[task] = transfer = Transfer(
-            self._machine.directive.job_id, bytes_per_second, gating
-        )
+        directive = self._machine.directive
+        rate = None if directive.has_deadline else bytes_per_second
+        self._running[task] = transfer = Transfer(directive.job_id, rate, gating)
         future = self._loop.run_in_executor(self._executors[task], work, transfer)
 
         async def wait_for_result() -> None:

@@ -48,6 +48,7 @@ class DirectiveInputs:
     """By rank."""
     next_permit: Permit | None
     archive_tasks: Mapping[int, ArchiveTask]
+    has_deadline: bool
 
 
 class Directives:
@@ -234,6 +235,7 @@ def _build_directive(
         spare_buffer_size=buffer_size if is_spare else None,
         coordinators=inputs.coordinators,
         is_last=inputs.is_last,
+        has_deadline=inputs.has_deadline,
         paced_placement=paced_placement,
         next_permit=inputs.next_permit if assignment else None,
         requirements=requirements,

@@ -2,6 +2,9 @@
 
 A drain applies to one launcher of a machine. It is recorded once the job can afford it, and is
 complete once a committed record says so. A complete drain is never suspended.
+
+A forced drain follows SIGTERM, which is a notice that the machine's disk may be deleted soon. If
+the job cannot afford it, the job stops, and evacuation.py delays that until the data has moved.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -17,9 +20,11 @@ from stepmark.protocol.config import MINIMUM_VOTERS, Role
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord, Drain, has_majority
+from stepmark.quorum.record import ControlRecord, Drain, has_majority, has_quorum
 
 MAX_RECORDED_DRAINS = 1000
+NOTICE_SPREAD_HEARTBEATS = 2
+"""The notices of one signal to all machines arrive within this time, and must move no data."""
 
 
 class DrainPlan(NamedTuple):
@@ -30,6 +35,16 @@ class DrainPlan(NamedTuple):
     removed_nodes: frozenset[int] = frozenset()
     """The nodes that must lose their vote. After SIGTERM, a node may keep it."""
     must_stop: bool = False
+    signalled_nodes: frozenset[int] = frozenset()
+    """The live storage nodes and witnesses whose launcher got SIGTERM, and is not drained yet."""
+    has_deadline: bool = False
+    """Enough other nodes remain for the data of signalled_nodes, so it moves at full speed."""
+    has_recent_notice: bool = False
+    """Some of signalled_nodes are not in process_ids yet, because more notices may follow."""
+
+    @property
+    def is_pending(self) -> bool:
+        return self.has_deadline or not all(drain.is_complete for drain in self.drains)
 
 
 class Drains:
@@ -47,10 +62,16 @@ class Drains:
         """Live nodes may have yet to connect to this coordinator."""
 
     def update_plan(
-        self, now: float, record: ControlRecord, operations: Operations, next_attempt: int
+        self,
+        now: float,
+        record: ControlRecord,
+        operations: Operations,
+        next_attempt: int,
+        is_ending: bool,
     ) -> DrainPlan:
+        """is_ending: the leader has decided the job's outcome."""
         self._is_starting = now - self._registry.start_time < self._context.config.failure_timeout
-        previous, self.plan = self.plan, self._choose_plan(record, operations)
+        previous, self.plan = self.plan, self._choose_plan(now, record, operations, is_ending)
         if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
             self._first_attempt = next_attempt
         storage = self._registry.storage
@@ -65,20 +86,20 @@ class Drains:
         self,
         record: ControlRecord,
         storage: StorageMap,
-        ranks: Collection[int],
+        busy_agents: Collection[int],
         uploading_attempts: Collection[int],
         are_voters_changing: bool,
     ) -> ControlRecord:
         """Add the new drains, mark the complete ones, and drop those that have expired.
 
-        ranks has the process ids of their agents. The caller must propose the result.
+        busy_agents have a rank or a rewrite. The caller must propose the result.
         """
         if not (self.plan.drains or record.drains):
             return record
         completed = []
         is_uploading = any(attempt < self._first_attempt for attempt in uploading_attempts)
         if not (is_uploading or are_voters_changing or record.next_voters):
-            completed = self._list_idle_drains(record, storage, ranks)
+            completed = self._list_idle_drains(record, storage, busy_agents)
         for drain in completed:
             self.drained_nodes |= self._list_node_ids(record, drain)
         generation = record.version.generation
@@ -109,25 +130,70 @@ class Drains:
             needed_machines=tuple(sorted(needed)),
         )
 
-    def _choose_plan(self, record: ControlRecord, operations: Operations) -> DrainPlan:
+    def _choose_plan(
+        self, now: float, record: ControlRecord, operations: Operations, is_ending: bool
+    ) -> DrainPlan:
         """A drain that the job cannot afford is suspended, unless its machine leaves regardless."""
         requests, is_stopping = operations.list_drains(), operations.stop_requested
         if not (requests or record.drains):
             return DrainPlan(must_stop=is_stopping)
         drains = self._merge_requests(record, requests)
-        complete = [drain for drain in drains if drain.is_complete]
-        if is_stopping or record.outcome:
-            return self._create_plan(record, complete, is_stopping)
         chosen = [drain for drain in drains if drain.is_complete or drain.is_forced]
-        if not self._may_proceed(record, chosen):
-            return self._create_plan(record, complete, must_stop=True)
-        for drain in drains:
-            if drain not in chosen and self._may_proceed(record, [*chosen, drain]):
-                chosen.append(drain)
-        return self._create_plan(record, chosen)
+        signalled = frozenset(self._find_live_nodes(d for d in chosen if not d.is_complete))
+        is_ending = is_ending or is_stopping or record.outcome is not None
+        if not is_ending and self._may_proceed(record, chosen):
+            for drain in drains:
+                if drain not in chosen and self._may_proceed(record, [*chosen, drain]):
+                    chosen.append(drain)
+            plan = self._create_plan(record, chosen)
+            return plan._replace(signalled_nodes=signalled, has_deadline=bool(signalled))
+        forced_requests = [request for request in requests if request.is_forced]
+        if not (signalled and self._has_enough_domains(record, chosen + forced_requests)):
+            plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
+            return plan._replace(must_stop=is_stopping or not is_ending, signalled_nodes=signalled)
+        cutoff_time = now - NOTICE_SPREAD_HEARTBEATS * self._context.config.heartbeat_seconds
+        recent = set(operations.list_drains(cutoff_time)).intersection(chosen)
+        chosen = [drain for drain in chosen if drain not in recent]
+        if not is_ending and self._may_proceed(record, chosen):
+            plan = self._create_plan(record, chosen)
+        else:
+            plan = self._create_evacuation_plan(record, chosen)
+            plan = plan._replace(must_stop=is_stopping or not is_ending)
+        return plan._replace(
+            signalled_nodes=signalled, has_deadline=True, has_recent_notice=bool(recent)
+        )
+
+    def _create_evacuation_plan(self, record: ControlRecord, drains: Sequence[Drain]) -> DrainPlan:
+        """The job ends, so only disks leave. The others must be a quorum after their restart."""
+        plan = self._create_plan(record, [drain for drain in drains if drain.is_complete])
+        leaving = self._find_live_nodes(drains)
+        remaining = self._registry.get_acceptors().keys() - leaving.keys()
+        has_enough_voters = len(remaining.intersection(self._registry.storage)) >= MINIMUM_VOTERS
+        if has_enough_voters and not has_quorum(record, dict.fromkeys(remaining, False)):
+            removed = (node for drain in drains for node in self._list_node_ids(record, drain))
+            plan = plan._replace(removed_nodes=frozenset(removed))
+        return plan._replace(process_ids=plan.process_ids.union(leaving.values()))
+
+    def _find_live_nodes(self, drains: Iterable[Drain]) -> dict[int, int]:
+        """Return the process id of each storage node and witness of the drains' launchers."""
+        launchers = {drain.launcher for drain in drains}
+        return {
+            node: report.info.process_id
+            for node, report in (self._registry.storage | self._registry.witnesses).items()
+            if _get_launcher(report.info) in launchers
+        }
+
+    def _has_enough_domains(self, record: ControlRecord, drains: Iterable[Drain]) -> bool:
+        launchers = {drain.launcher for drain in drains}
+        remaining = [
+            (role, info.failure_domain)
+            for role, info in self._registry.list_expected_nodes()
+            if _get_launcher(info) not in launchers
+        ]
+        return "storage" not in find_shortages(remaining, 0, record.parity_count, 0)
 
     def _list_idle_drains(
-        self, record: ControlRecord, storage: StorageMap, ranks: Collection[int]
+        self, record: ControlRecord, storage: StorageMap, busy_agents: Collection[int]
     ) -> list[Drain]:
         """Return the pending drains of the machines that the job no longer depends on.
 
@@ -139,15 +205,13 @@ class Drains:
             pending = [drain for drain in pending if drain.launcher in live]
         if not pending or not self._can_afford(record, self.plan.drains):
             return []
-        busy_processes = {self._context.info.process_id, *ranks}
+        busy_processes = {self._context.info.process_id, *busy_agents}
         busy = {
             info.machine
             for info in _list_processes(self._context)
             if info.process_id in busy_processes or info.process_id not in self.plan.process_ids
         }
-        recoverable = (s for s in record.iterate_objects() if not storage.is_lost(s))
-        needed = {node for stored in recoverable for node in stored.holders}
-        needed.update(record.witnesses)
+        needed = list_needed_nodes(record, storage)
         remaining = {
             node
             for node, report in self._registry.storage.items()
@@ -169,15 +233,13 @@ class Drains:
         absent = record.node_names.keys() - nodes.keys()
         return live | {n for n in absent if record.get_location(n).machine == drain.machine}
 
-    def _create_plan(
-        self, record: ControlRecord, drains: Sequence[Drain], must_stop: bool = False
-    ) -> DrainPlan:
+    def _create_plan(self, record: ControlRecord, drains: Sequence[Drain]) -> DrainPlan:
         process_ids = _list_process_ids(self._context, drains)
         if not should_yield_leadership(self._context, drains):
             process_ids.discard(self._context.info.process_id)
         pending = (drain for drain in drains if not (drain.is_forced or drain.is_complete))
         removed_nodes = (node for drain in pending for node in self._list_node_ids(record, drain))
-        return DrainPlan(tuple(drains), frozenset(process_ids), frozenset(removed_nodes), must_stop)
+        return DrainPlan(tuple(drains), frozenset(process_ids), frozenset(removed_nodes))
 
     def _merge_requests(self, record: ControlRecord, requests: Sequence[Drain]) -> list[Drain]:
         """Return the drains in order of priority, which is the same under every leader."""
@@ -237,6 +299,12 @@ class Drains:
     def _has_vote(self, record: ControlRecord, drain: Drain) -> bool:
         node_ids = self._list_node_ids(record, drain)
         return not node_ids.isdisjoint((*record.voters, *record.next_voters))
+
+
+def list_needed_nodes(record: ControlRecord, storage: StorageMap) -> set[int]:
+    """Return the witnesses, and the nodes that hold a fragment of a recoverable object."""
+    recoverable = (stored for stored in record.iterate_objects() if not storage.is_lost(stored))
+    return {node for stored in recoverable for node in stored.holders}.union(record.witnesses)
 
 
 def should_yield_leadership(context: CoordinatorContext, drains: Iterable[Drain]) -> bool:

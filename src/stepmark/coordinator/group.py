@@ -1,5 +1,6 @@
 """Follows the ranks of one generation until it ends."""
 
+import itertools
 import math
 from collections.abc import Callable, Collection
 
@@ -14,7 +15,7 @@ from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport, Assignment
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.lost_variables import REFUSAL_REASON, RESUME_ADVICE
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.record import ControlRecord, ObjectKey
 
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
@@ -126,6 +127,24 @@ class RankGroup:
         timeout = self._context.config.failure_timeout
         self._interruption_time = self._interruption_time or now + timeout
         return now >= self._interruption_time
+
+    def should_interrupt_setup(self, now: float) -> bool:
+        """A short set-up may end first, because the ranks' first steps are reported late."""
+        timeout = self._context.config.failure_timeout / 2
+        return not self.is_running and now - self._start_time > timeout
+
+    def list_restoring_keys(self, record: ControlRecord) -> set[ObjectKey]:
+        """Return the objects that the ranks may still read for their restore."""
+        if self.is_running or (checkpoint := record.get_newest_checkpoint()) is None:
+            return set()
+        restored_ranks = {
+            rank
+            for rank, report in enumerate(self.reports)
+            if report.has_restored and report.generation == self._generation
+        }
+        parts = [part for rank, part in enumerate(checkpoint.parts) if rank not in restored_ranks]
+        shares = itertools.chain(parts, *checkpoint.shared) if parts else ()
+        return {stored.key for share in shares for stored in share.list_objects()}
 
     def advance_checkpoints(
         self, now: float, record: ControlRecord, can_store: bool, due: bool, hold: bool

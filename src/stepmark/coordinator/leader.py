@@ -13,6 +13,7 @@ from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.drains import Drains
+from stepmark.coordinator.evacuation import Evacuation
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.live_timeline import EventFields
 from stepmark.coordinator.membership import Membership
@@ -75,6 +76,7 @@ class Leader:
         )
         self.moves = Moves(context, history, self.record)
         self.drains = Drains(context)
+        self.evacuation = Evacuation(context)
         self.draining: set[int] = set()
         self.storage = StorageMap({}, (), 1, 1)
         self._context = context
@@ -174,11 +176,13 @@ class Leader:
     def _observe_storage(self, now: float) -> None:
         record, registry = self.record, self._context.registry
         self._operations.discard_ended_requests(record)
-        plan = self.drains.update_plan(now, record, self._operations, self._next_attempt)
+        is_ending = self._outcome is not None
+        plan = self.drains.update_plan(now, record, self._operations, self._next_attempt, is_ending)
         self._must_stop, self.draining = plan.must_stop, set(plan.process_ids)
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
-        self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent)
+        leaving = plan.signalled_nodes if plan.has_deadline else frozenset()
+        self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent, leaving)
 
     def _keep_served_outcome(self) -> None:
         """A machine that restarts beside serving ones starts no launch, even with a target.
@@ -215,6 +219,7 @@ class Leader:
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
         is_held = committed is not None and committed.held and not committed.final
         is_held |= group.should_interrupt_finishing(now, self._must_stop or is_moving)
+        is_held |= is_moving and not self._must_stop and group.should_interrupt_setup(now)
         if group.has_returned:
             self._end_job("finished")
         elif refusal := group.describe_unsaved_variables(record):
@@ -222,6 +227,8 @@ class Leader:
         elif step := group.checkpoints.aborted_milestone:
             context.log_event("milestone_retry", step=group.step, milestone_step=step)
             return LeaderDecision.START_GENERATION
+        elif self._must_stop and self.drains.plan.has_deadline and not group.is_running:
+            return LeaderDecision.START_GENERATION  # Or the ranks would step during the evacuation.
         elif self._must_stop and (is_held or not group.is_running):
             self._end_job("stopped")
         elif is_held:
@@ -337,7 +344,11 @@ class Leader:
 
     def _advance_rewrites(self, now: float) -> None:
         is_allowed = not (self._is_restoring() or self._outcome or self.record.outcome)
+        is_allowed |= self.drains.plan.is_pending and not self.record.outcome
         spares = self._list_spares() if is_allowed else []
+        if is_allowed and self.drains.plan.has_deadline:
+            idle = self.draining.difference(self.group.assignments if self.group else ())
+            spares += sorted(idle.intersection(self._context.registry.agents))
         if self.get_outcome():
             spares = sorted(self._context.registry.repair_agents.keys() - self.draining)
         ranks = self.group.assignments if is_allowed and self.group else {}
@@ -362,7 +373,8 @@ class Leader:
         is_stopping = bool(self._must_stop or self._outcome or self.record.outcome)
         record = self._membership.update_record(self.record, nodes, self.drains.plan, is_stopping)
         self._get_committer().abort_if_stored_on(now, self.drains.drained_nodes)
-        outcome = self.get_outcome() or self._outcome
+        is_ended = bool(self.get_outcome() or self._outcome)
+        outcome = self.get_outcome() or self._release_outcome(now)
         if outcome != record.outcome:
             finished = outcome is not None and outcome.state == "finished"
             if record.cleared_outcome and not self._is_outcome_kept:
@@ -376,9 +388,9 @@ class Leader:
             )
         if not record.checkpoints and self._context.config.workers not in (0, record.world_size):
             record = replace(record, world_size=self._context.config.workers)
-        if outcome is None:
+        if not is_ended:
             record = self.formation.update_record(update_launch(self._context, record))
-        if group and outcome is None:
+        if group and not is_ended:
             if record.cleared_outcome and group.is_running:
                 record = replace(record, cleared_outcome=None)
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
@@ -386,17 +398,19 @@ class Leader:
                 record = replace(updated, speeds=self.moves.get_speeds(group))
                 record = mark_variables_declared(record)
             record = group.trial.update_record(record)
-        elif outcome is None:
+        elif not is_ended:
             record = self.set_commit.update_record(now, record, self.storage)
         if not self._is_restoring():
             record = self.rewrites.update_record(record)
+        elif group and self.drains.plan.is_pending:
+            record = self.rewrites.update_record(record, group.list_restoring_keys(record))
         record = self.archive.update_record(record, self.recorder.log.elapsed_seconds)
         record = self._operations.update_record(record)
         committer = self._get_committer()
         record = self.drains.update_record(
             record,
             self.storage,
-            group.assignments if group else (),
+            [*(group.assignments if group else ()), *self.rewrites.tasks],
             self.rewrites.list_open_attempts() + committer.list_uploading_attempts(),
             self._membership.candidates is not None,
         )
@@ -418,6 +432,17 @@ class Leader:
         )
         record = replace(record, timeline=self._encode_timeline(record), leased_steps=leased_steps)
         proposer.propose_record(update_node_names(record, nodes), nodes)
+
+    def _release_outcome(self, now: float) -> Outcome | None:
+        return self._outcome and self.evacuation.release_outcome(
+            now,
+            self._outcome,
+            self.record,
+            self.storage,
+            self.drains.plan,
+            self.rewrites.is_evacuating,
+            bool(self._membership.candidates or self.record.next_voters),
+        )
 
     def _encode_timeline(self, record: ControlRecord) -> bytes:
         """Include the events that record's commit causes, because no later write may follow."""
@@ -466,5 +491,6 @@ class Leader:
             attempt.sharing.plans if attempt else {},
             group.checkpoints.get_next_permit() if group and not is_last else None,
             {} if is_last else self.archive.get_tasks(),
+            self.drains.plan.has_deadline,
         )
         self._directives.send(now, inputs)

@@ -39,6 +39,8 @@ class Operations:
         """The last generation in which each was sent."""
         self._receive_times: dict[_Request, float] = {}
         """When each stop or unforced drain last arrived."""
+        self._first_times: dict[_Request, float] = {}
+        """When each request first arrived."""
         self._edit: Command | None = None
 
     @property
@@ -65,6 +67,8 @@ class Operations:
             launch_ids = {info.launch_id for info in processes if info.machine == command.machine}
         for launch_id in launch_ids:
             request = _Request(replace(command, generation=0, client_id=0), launch_id)
+            if request not in self._requests:
+                self._first_times[request] = now
             self._requests[request] = max(generation, self._requests.get(request, 0))
             if command.action in ("stop", "drain") and not command.is_forced:
                 self._receive_times[request] = now
@@ -93,10 +97,12 @@ class Operations:
     def discard_edit(self) -> None:
         self._edit = None
 
-    def list_drains(self) -> list[Drain]:
+    def list_drains(self, start_time: float = -math.inf) -> list[Drain]:
+        """Return those that first arrived after start_time."""
         return [
-            Drain(command.machine, launch_id, command.is_forced)
-            for command, launch_id in self._list_requests("drain")
+            Drain(request.command.machine, request.launch_id, request.command.is_forced)
+            for request in self._list_requests("drain")
+            if self._first_times[request] > start_time
         ]
 
     def update_record(self, record: ControlRecord) -> ControlRecord:

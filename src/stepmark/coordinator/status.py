@@ -53,6 +53,7 @@ def add_leader_status(
         parity_count=leader.record.parity_count,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         refused_spares=_describe_refused_spares(context, leader),
+        is_evacuating=leader.rewrites.is_evacuating and status.has_quorum,
         drain_error=_describe_drain_error(context, leader),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
     )
@@ -138,6 +139,8 @@ def _get_state(
         return "running", f"the job has {outcome.state}; {progress}"
     if quorum_message:
         return "waiting", quorum_message
+    if leader.evacuation.is_waiting:
+        return "running", "moving the data and votes of the machines that got SIGTERM"
     preparing: JobState = "recovering" if leader.record.checkpoints else "starting"
     if leader.rewrites.import_count:
         message = f"importing the archive: {leader.rewrites.import_count} objects are left"

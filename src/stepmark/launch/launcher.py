@@ -69,11 +69,19 @@ class _StatusPoller:
         if plan.machine:
             minimum_seconds = min(job.workers / TOTAL_POLLS_PER_SECOND, job.failure_timeout / 2)
             self._interval = max(POLL_SECONDS, 2 * job.heartbeat_seconds, minimum_seconds)
-        self._closed = threading.Event()
+        self._is_closed = False
+        self._poll_request = threading.Event()
         threading.Thread(target=self._poll_status, daemon=True).start()
 
     def close(self) -> None:
-        self._closed.set()
+        self._is_closed = True
+        self._poll_request.set()
+
+    def repeat_command(self, command: Command) -> None:
+        """Send command with each poll. The first one starts at once."""
+        if not self.commands:
+            self.commands = [command]
+            self._poll_request.set()
 
     def fetch_status(self) -> JobStatus | None:
         """Poll now, with a separate client, because the thread may be using self.client."""
@@ -85,7 +93,11 @@ class _StatusPoller:
             return client.get_status(include_nodes=False)
 
     def _poll_status(self) -> None:
-        while not self._closed.wait(self._interval):
+        while True:
+            self._poll_request.wait(self._interval)
+            self._poll_request.clear()
+            if self._is_closed:
+                break
             if self.include_nodes or self.commands:
                 self.status = self.client.get_status(self.include_nodes, self.commands)
             else:
@@ -196,15 +208,13 @@ def _wait_for_end(
         status = poller.status and retain_progress(shown, poller.status)
         shown = status or shown
         if is_terminating.is_set():
-            poller.commands = [
+            poller.repeat_command(
                 Command("drain", machine=plan.machine, is_forced=True)
                 if plan.machine
                 else Command("stop")
-            ]
+            )
         previous_poll_time, poll_time = poll_time, time.monotonic()
-        if is_terminating.is_set() and not (
-            status and status.is_leader and status.state != "waiting" and not status.drain_error
-        ):
+        if is_terminating.is_set() and not (status and _has_progress(status)):
             waiting_seconds += poll_time - previous_poll_time
         elif not (status and status.ended_launch_ids):  # Each retry of a last copy has progress.
             waiting_seconds = 0.0
@@ -297,6 +307,12 @@ def _apply_rollback(status: JobStatus, latest: JobStatus) -> JobStatus | None:
     if status.state == "failed":
         return replace(status, committed_step=latest.committed_step)
     return latest
+
+
+def _has_progress(status: JobStatus) -> bool:
+    """Whether a launcher that got SIGTERM gains anything by staying."""
+    is_blocked = status.state == "waiting" or bool(status.drain_error)
+    return status.is_leader and (status.is_evacuating or not is_blocked)
 
 
 def _has_left(plan: LaunchPlan, status: JobStatus) -> bool:

@@ -194,6 +194,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """The result of each finished probe of this generation."""
     launch_generation: int = 0
     """0 until ranks are assigned: an older replay failure must bar a commit of local snapshots."""
+    has_deadline: bool = False
+    """Disks may be deleted soon, so uploads and rewrites run at full speed."""
 
     def is_permitted(self, snapshot: "Snapshot") -> bool:
         attempts = [permit.attempt for permit in (self.permit, self.next_permit) if permit]
@@ -363,6 +365,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     file_list_requests: tuple[FileListRequest, ...] = ()
     spare_listing: SpareListing | None = None
     first_input: FirstInput | None = None
+    has_restored: bool = False
+    """A buffer holds the verified part of the assignment, so its objects are read no more."""
     restore_error: str = ""
     """Why the download of the part is being retried."""
     suspended_seconds: float = math.inf

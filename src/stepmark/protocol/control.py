@@ -144,6 +144,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     drained: tuple[str, ...] = ()
     drain_error: str = ""
     """Why the data of the draining machines cannot be moved."""
+    is_evacuating: bool = False
+    """Data is moving from machines that got SIGTERM, whatever the state."""
     needed_machines: tuple[str, ...] = ()
     drains: tuple[Drain, ...] = ()
     coordinators: tuple[Address, ...] = ()

@@ -12,6 +12,11 @@ from stepmark.reader.client import ControlClient
 from stepmark.transport.handshake import Credentials
 
 
+def create_poller(status):
+    client = ControlClient((), Credentials(""))
+    return SimpleNamespace(client=client, status=status, repeat_command=lambda _command: None)
+
+
 @pytest.mark.parametrize(
     ("state", "drain_error", "expected"),
     [
@@ -21,7 +26,7 @@ from stepmark.transport.handshake import Credentials
 )
 def test_sigterm_ends_a_machine_whose_drain_is_blocked(tmp_path, state, drain_error, expected):
     status = JobStatus(state=state, is_leader=True, drain_error=drain_error)
-    poller = SimpleNamespace(client=ControlClient((), Credentials("")), status=status)
+    poller = create_poller(status)
     deadline = time.monotonic() + 30
 
     def poll_nodes(*_):
@@ -40,7 +45,7 @@ def test_sigterm_ends_a_machine_whose_last_copy_fails_late_in_each_upload(tmp_pa
         JobStatus(state=state, is_leader=True, ended_launch_ids=(1,))
         for state in ("waiting", "running")
     )
-    poller = SimpleNamespace(client=ControlClient((), Credentials("")), status=None)
+    poller = create_poller(None)
     poll_indexes = itertools.count()
 
     def poll_nodes(*_):

@@ -5,7 +5,7 @@ a commit then replaces the old objects with the new one.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -57,6 +57,7 @@ class Rewrites:
         self._generation = generation
         self._allocate_attempt = allocate_attempt
         self._plans: list[Plan] = []
+        self._has_deadline = False
         self._live_keys: set[ObjectKey] = set()
         self._planned_for: tuple[object, ...] = ()
         self._retry_times: dict[ObjectKey, float] = {}
@@ -66,10 +67,21 @@ class Rewrites:
         self._agent_failure_times: dict[int, float] = {}
         self._successful_agents: set[int] = set()
 
+    @property
+    def is_evacuating(self) -> bool:
+        """Whether objects are leaving nodes that got SIGTERM, and the last task has not failed."""
+        return self._has_deadline and bool(self.tasks) and not self.last_error
+
     def plan_tasks(
-        self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
+        self,
+        record: ControlRecord,
+        storage: StorageMap,
+        recently_absent: Collection[int],
+        leaving_nodes: Set[int] = frozenset(),
     ) -> None:
-        if self._planned_for == (inputs := (record.version, storage, recently_absent)):
+        """The disks of leaving_nodes may be deleted soon."""
+        inputs = (record.version, storage, recently_absent, leaving_nodes)
+        if self._planned_for == inputs:
             return
         self._planned_for = inputs
         objects = {stored.key: stored for stored in record.iterate_objects()}
@@ -108,6 +120,9 @@ class Rewrites:
             and (storage.may_be_readable(record, stored) if stored.holders else not record.outcome)
         ]
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
+        self._has_deadline = any(not leaving_nodes.isdisjoint(s.holders) for s in damaged)
+        if self._has_deadline:
+            _sort_by_urgency(damaged, record, storage)
         self._plans = [((stored,), (stored.size,)) for stored in damaged]
         for segments in () if self.import_count or record.outcome else record.outputs.values():
             if merged := find_segments_to_merge(segments, lost_output):
@@ -132,7 +147,7 @@ class Rewrites:
         if not self._plans or not storage.can_store():
             return
         agent_count = len(self._context.registry.agents) or len(spares)
-        limit = agent_count if self.import_count else max(2, agent_count // 8)
+        limit = agent_count if self.import_count or self._has_deadline else max(2, agent_count // 8)
         agents = self._choose_agents(now, spares, ranks)
         idle_agents = [key for key in reversed(agents) if key not in self.tasks]
         busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
@@ -151,11 +166,15 @@ class Rewrites:
             rewrite = Rewrite(key, sources, sizes, holders, url, offset)
             self.tasks[idle_agents.pop()] = _Task(rewrite, now)
 
-    def update_record(self, record: ControlRecord) -> ControlRecord:
-        """Apply the finished tasks. The caller must propose the result."""
+    def update_record(
+        self, record: ControlRecord, keys_in_use: Set[ObjectKey] = frozenset()
+    ) -> ControlRecord:
+        """Apply the finished tasks that retire none of keys_in_use. The caller must propose it."""
         replacements: dict[ObjectKey, StoredObject] = {}
         for process_id, task in list(self.tasks.items()):
             if not task.is_ready or task.stored is None:
+                continue
+            if any(source.key in keys_in_use for source in task.rewrite.sources):
                 continue
             del self.tasks[process_id]
             self._agent_failure_times.pop(process_id, None)
@@ -176,12 +195,12 @@ class Rewrites:
         return [task.rewrite.key.attempt for task in self.tasks.values()]
 
     def _choose_agents(self, now: float, spares: Sequence[int], ranks: Iterable[int]) -> list[int]:
-        """A task slows a rank, so ranks help only if no spare works or no redundancy is left."""
+        """A task slows a rank, so ranks help only if no spare works or an object is at risk."""
         start_time = now - AVOID_TIMEOUTS * self._context.config.failure_timeout
         failure_times = {key: t for key, t in self._agent_failure_times.items() if t > start_time}
         self._agent_failure_times = failure_times
         agents = [key for key in spares if key not in failure_times]
-        if not agents or self.redundancy == 0:
+        if not agents or self.redundancy == 0 or self._has_deadline:
             agents += (key for key in ranks if key not in failure_times)
         return agents or sorted([*spares, *ranks], key=failure_times.__getitem__)
 
@@ -270,6 +289,26 @@ class Rewrites:
         return process_id in self._successful_agents or (
             have_all_failed and len(agents) >= record.world_size
         )
+
+
+def _sort_by_urgency(
+    objects: list[StoredObject], record: ControlRecord, storage: StorageMap
+) -> None:
+    """Those that would become unreadable come first, and of each kind those that a resume needs.
+
+    A resume needs the newest checkpoint and all output. Pins and milestones precede the rest.
+    """
+    older = sorted(
+        record.checkpoints[:-1], key=lambda c: (not (c.pinned or c.is_milestone), -c.step)
+    )
+    groups = [checkpoint.list_objects() for checkpoint in record.checkpoints[-1:]]
+    groups.append(list(record.iterate_output_objects()))
+    groups += (checkpoint.list_objects() for checkpoint in older)
+    priorities: dict[ObjectKey, int] = {}
+    for priority, group in enumerate(groups):
+        for stored in group:
+            priorities.setdefault(stored.key, priority)
+    objects.sort(key=lambda stored: (storage.get_redundancy(stored) >= 0, priorities[stored.key]))
 
 
 def _resolve_holders(

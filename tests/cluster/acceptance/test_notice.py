@@ -1,0 +1,28 @@
+"""SIGTERM to more machines than the job's parity covers, whose disks are then deleted."""
+
+import shutil
+
+from tests.cluster.acceptance.test_machines import machines  # noqa: F401
+
+
+def test_job_resumes_without_the_disks_of_the_signalled_machines(machines, expected_output):  # noqa: F811
+    """The first two machines have both coordinators, so the job stops."""
+    options = ("--storage-nodes", 4, "--coordinators", 2, "--checkpoint-steps", 5)
+    machines.hold_at("step-6")
+    machines.set_flag("expects-stop")
+    machines.start(range(4), "--create", *options)
+    machines.wait_for_arrivals(describe=machines.read_logs)
+    machines.wait_for_status(lambda status: status["committed_step"] == 5)
+    machines.call("pin", "--step", 5)
+    for index in (0, 1):
+        machines.processes[index].terminate()
+    machines.wait_for_stop_requests(machines.read_logs)
+    machines.hold_at(None)
+    machines.wait(75)
+    for index in (0, 1):
+        shutil.rmtree(machines.root / machines.hosts[index])
+
+    machines.start(range(4), *options, "--keep-serving")
+    machines.wait_for_status(lambda status: status["state"] == "finished")
+    assert machines.call("output").stdout == expected_output
+    machines.call("verify")

@@ -1,0 +1,147 @@
+"""Machines get SIGTERM, and then lose their disks. The cluster checks every promise."""
+
+import pytest
+
+from stepmark.protocol.agent import AgentDirective
+from stepmark.protocol.control import Command
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.notice_faults import send_notice
+from tests.simulation.scenario_steps import (
+    count_prepared_ranks,
+    find_agent,
+    has_full_redundancy,
+    list_voter_names,
+    start_cluster,
+)
+
+
+def start_machines(count=12, workers=8, **settings):
+    """Return a cluster with a pinned checkpoint. Its first three machines have coordinators."""
+    settings = {"step_count": 60, "coordinators": 3, "colocated": True, **settings}
+    cluster = start_cluster(
+        workers=workers, spares=count - workers, storage_nodes=count, **settings
+    )
+    cluster.send_command(Command("pin", cluster.get_committed_step(), edit_id=1))
+    cluster.run_until(lambda: cluster.checker.newest.edit_ids)
+    cluster.run_until_step(10)
+    return cluster
+
+
+def reclaim_hosts(cluster, hosts, gap_seconds=0.0):
+    for host in hosts:
+        send_notice(cluster, host)
+        cluster.run_for(gap_seconds)
+    cluster.run_until(lambda: not set(hosts).intersection(cluster.hosts))
+    assert all(event["has_exited"] for event in cluster.list_events("reclaimed"))
+
+
+def finish_with_new_hosts(cluster, lost_hosts):
+    assert has_full_redundancy(cluster)
+    cluster.add_hosts([host.roles for host in lost_hosts])
+    if cluster.checker.newest.outcome:
+        cluster.relaunch_job()
+    cluster.run_to_end(200)
+
+
+def list_unreadable_keys(cluster, objects):
+    node_ids = {host.disk.state.node_id for host in cluster.hosts}
+    return [s.key for s in objects if len(node_ids.intersection(s.holders)) < s.data_count]
+
+
+@pytest.mark.parametrize(
+    ("count", "workers", "indexes"),
+    [
+        (12, 8, range(3, 8)),
+        (12, 8, range(5)),
+        (12, 2, range(3)),
+        (12, 8, range(3, 12)),
+        (5, 5, range(2)),
+    ],
+    ids=["too few spares", "leader", "all coordinators", "three remain", "bare majority"],
+)
+def test_job_stops_only_once_the_other_machines_can_resume_it(count, workers, indexes):
+    cluster = start_machines(count, workers)
+    hosts = [cluster.hosts[index] for index in indexes]
+    reclaim_hosts(cluster, hosts)
+    outcome = cluster.checker.newest.outcome
+    assert (outcome.state, outcome.message) == ("stopped", "")
+    finish_with_new_hosts(cluster, hosts)
+
+
+@pytest.mark.parametrize("gap_seconds", [0.0, 0.3, 2.0])
+def test_job_with_enough_spares_goes_on_without_waiting_for_its_setup(gap_seconds):
+    cluster = start_machines(workers=6, setup_seconds=40.0)
+    hosts = [cluster.hosts[index] for index in (0, 3, 4, 6, 1)]
+    reclaim_hosts(cluster, hosts, gap_seconds)
+    assert has_full_redundancy(cluster) and not cluster.checker.newest.outcome
+    cluster.run_to_end()
+    assert not cluster.list_events("failure")
+
+
+def test_requested_drain_does_not_wait_for_the_setup():
+    cluster = start_machines(6, 2, setup_seconds=40.0)
+    machine = find_agent(cluster, 1).host.name
+    cluster.send_command(Command("drain", machine=machine))
+    cluster.run_until(lambda: any(status.drained for status in cluster.list_statuses()))
+    assert len(cluster.list_events("running")) == 1
+
+
+@pytest.mark.parametrize("workers", [6, 8])
+@pytest.mark.parametrize("phase", ["upload", "recovery", "stop", "last step"])
+def test_notice_during_another_operation(phase, workers):
+    cluster = start_machines(workers=workers, upload_seconds=0.2, setup_seconds=5.0)
+    if phase == "upload":
+        cluster.run_until(lambda: 0 < count_prepared_ranks(cluster) < workers)
+    elif phase == "recovery":
+        find_agent(cluster, 1).kill_worker()
+        cluster.run_until(lambda: len(cluster.list_events("assignment")) == 2)
+    elif phase == "stop":
+        cluster.send_command(Command("stop"))
+    else:
+        cluster.run_until(lambda: cluster.find_leader().get_status().step >= 59)
+    hosts = cluster.hosts[7:]
+    reclaim_hosts(cluster, hosts)
+    finish_with_new_hosts(cluster, hosts)
+
+
+def test_newest_checkpoint_moves_first_and_at_full_speed():
+    options = {"checkpoint_steps": 10, "keep_checkpoints": 6, "local_snapshots": False}
+    cluster = start_machines(workers=6, upload_seconds=0.2, step_count=100, options=options)
+    cluster.run_until_step(60)
+    record, directives = cluster.checker.newest, []
+    cluster.network.filters.append(
+        lambda _, __, message: isinstance(message, AgentDirective) and directives.append(message)
+    )
+    reclaim_hosts(cluster, cluster.hosts[7:])
+    directives = sorted((d for d in directives if d.rewrite), key=lambda d: d.rewrite.key)
+    assert all(directive.has_deadline for directive in directives)
+    keys = list(dict.fromkeys(directive.rewrite.sources[0].key for directive in directives))
+    newest = list_unreadable_keys(cluster, record.checkpoints[-1].list_objects())
+    assert newest and set(keys[: len(newest)]) == set(newest)
+
+
+@pytest.mark.parametrize("spread_seconds", [0.0, 0.2])
+def test_sigterm_to_all_machines_stops_the_job_and_moves_nothing(spread_seconds):
+    cluster = start_machines(workers=12, segment_bytes=1000)
+    for host in cluster.hosts:
+        cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+        cluster.run_for(spread_seconds / 12)
+    cluster.run_until(lambda: cluster.checker.newest.outcome, 1.5 * FAILURE_TIMEOUT)
+    assert cluster.checker.newest.outcome.message == ""
+    assert len(list_voter_names(cluster)) == 12 and not cluster.list_events("rewrite")
+
+
+@pytest.mark.parametrize("cause", ["two machines remain", "full disks"])
+def test_stop_names_the_machines_whose_data_cannot_move(cause):
+    cluster = start_machines(5, 5)
+    hosts = cluster.hosts[2:] if cause == "two machines remain" else cluster.hosts[4:]
+    for host in hosts:
+        cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+    if cause == "full disks":
+        cluster.run_until(lambda: cluster.find_leader().machine.leader._outcome)
+        for host in cluster.hosts:
+            host.disk.is_full = True
+        cluster.send_command(Command("drain", machine="host3", is_forced=True))
+    cluster.run_until(lambda: cluster.checker.newest.outcome, 4 * FAILURE_TIMEOUT)
+    message = cluster.checker.newest.outcome.message
+    assert message.startswith("keep the --dir of") and "host3" in message
