@@ -87,10 +87,10 @@ class NoticeFaults:
             return
         cluster.add_hosts([host.roles for host in self._hosts])
         self._hosts = []
-        if (outcome := cluster.checker.newest.outcome) and outcome.state == "stopped":
-            if cluster.launch_id in outcome.launch_ids:
-                cluster.log_event("operator", "relaunch")
-                cluster.relaunch_job()
+        outcome = cluster.checker.newest.outcome
+        if outcome and outcome.state == "stopped" and cluster.launch_id in outcome.launch_ids:
+            cluster.log_event("operator", "relaunch")
+            cluster.relaunch_job()
 
     def _call_later(self, delay: float, callback, *args: object) -> None:
         self._cluster.loop.schedule(delay, None, callback, *args)

@@ -43,7 +43,7 @@ DISK_FAULT_SEEDS = range(41_000_000, 42_000_000)
 """With these seeds, disks also fail reads, hang and fill up, some or all at once."""
 DOMAIN_SEEDS = range(43_000_000, 44_000_000)
 """These seeds add uneven domains, a copied disk, and the losses that the status allows."""
-NOTICE_SEEDS = range(47_000_000, 48_000_000)
+NOTICE_SEEDS = range(71_000_000, 72_000_000)
 """With these seeds, many machines get SIGTERM and lose their disks. No other disk is damaged."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)

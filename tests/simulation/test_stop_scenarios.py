@@ -143,15 +143,33 @@ def test_stop_takes_two_steps_if_the_collective_comes_first(monkeypatch):
     assert stop_after_the_collective_of_step_2(monkeypatch) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_stop_ends_or_shows_as_waiting_while_all_ranks_hang():
+def test_stop_ends_while_all_ranks_hang():
     cluster = start_cluster(step_count=1000)
     for rank in range(cluster.settings.workers):
         find_agent(cluster, rank).worker.hangs_in_next_step = True
     cluster.run_for(2.0)
     cluster.send_command(Command("stop"))
     cluster.run_for(60 * FAILURE_TIMEOUT)
-    assert get_status(cluster).state != "running"
+    assert get_status(cluster).state == "stopped"
+
+
+def test_stop_waits_while_a_rank_computes_and_then_commits_the_local_snapshots():
+    options = {"checkpoint_steps": 1000, "snapshot_seconds": 0.5, "trial_restore_seconds": None}
+    cluster = Cluster(Settings(step_count=40, options=options))
+    cluster.run_until(lambda: len(cluster.list_events("snapshot")) >= 3)
+    agents = cluster.list_nodes("agent")
+    for agent in agents:
+        agent.worker.hangs_in_next_step = True
+    agents[0].machine.idle_seconds = 0.0
+    cluster.run_for(2.0)
+    cluster.send_command(Command("stop"))
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert get_status(cluster).state == "running"
+    agents[0].machine.idle_seconds = LONG_WAIT_SECONDS
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert cluster.get_committed_step() >= cluster.list_events("snapshot")[-1]["step"]
+    cluster.relaunch_job()
+    cluster.run_to_end()
 
 
 def test_status_says_that_the_data_of_a_terminating_machine_cannot_be_moved():

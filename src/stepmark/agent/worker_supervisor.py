@@ -11,6 +11,7 @@ from stepmark.agent.file_lists import FileListRelay
 from stepmark.agent.worker_process import WorkerProcess
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.descendants import kill_processes
 from stepmark.protocol.file_lists import FileListRequest
 from stepmark.protocol.process import adopt_orphans, is_suspended, list_children
 from stepmark.protocol.progress import Progress
@@ -147,8 +148,7 @@ class WorkerSupervisor:
     async def _kill_orphans(self) -> None:
         """A discarded standby is among them, and its own task may reap it first."""
         while orphans := self._list_orphans():
-            with suppress(ProcessLookupError, ChildProcessError):
-                for pid in orphans:
-                    os.kill(pid, signal.SIGKILL)
+            await asyncio.to_thread(kill_processes, self._list_orphans)
+            with suppress(ChildProcessError):
                 for pid in orphans:
                     await asyncio.to_thread(os.waitpid, pid, 0)

@@ -8,6 +8,7 @@ from stepmark.coordinator.checkpoint.checkpoints import Checkpoints
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.recovery.blocked_restores import BlockedRestores
 from stepmark.coordinator.recovery.failures import FailureDetector, FailureDiagnosis, FailureHistory
+from stepmark.coordinator.recovery.stalled_stop import StalledStopDetector
 from stepmark.coordinator.recovery.stopped_agents import StoppedAgents
 from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
@@ -61,10 +62,11 @@ class RankGroup:
         self._history = history
         self._generation = record.version.generation
         self._start_time = self._event_time = now
+        self._stalled_stop = StalledStopDetector(context.config)
         self._preloads: dict[int, int] = {}
         self._interruption_time: float | None = None
 
-    def observe_reports(self, now: float) -> FailureDiagnosis | None:
+    def observe_reports(self, now: float, must_stop: bool = False) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
         if lost := tuple(a.rank for key, a in self.assignments.items() if key not in agents):
             message = f"the agent of rank {join_names(lost)} exited or is silent"
@@ -79,6 +81,10 @@ class RankGroup:
         if self._is_ending():
             return None
         reports = self.stopped_agents.discount_pauses(now, self.reports)
+        if self.is_running and (
+            stall := self._stalled_stop.diagnose_failure(now, reports, must_stop)
+        ):
+            return stall
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
         latency = self._context.measurements.costs.latency_seconds
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)

@@ -204,7 +204,9 @@ class Leader:
         if (group := self.group) is None:
             is_draining = context.info.process_id in self.draining
             return LeaderDecision.RELEASE_LEADERSHIP if is_draining else LeaderDecision.CONTINUE
-        if diagnosis := group.observe_reports(now) or self._check_restores(now, group):
+        if diagnosis := group.observe_reports(
+            now, self.drains.plan.must_stop
+        ) or self._check_restores(now, group):
             seconds = group.get_detection_seconds(diagnosis.ranks)
             nodes = [report.info for report in group.reports]
             diagnosis = self.recorder.add_failure(record, diagnosis, nodes, group.step, seconds)

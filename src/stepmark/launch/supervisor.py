@@ -75,10 +75,14 @@ def _read_reports(slot: _Slot, now: float) -> None:
 def _kill_processes(slots: Sequence[_Slot]) -> None:
     """A process group's id stays reserved until its leader is waited for."""
     processes = [(slot.config, slot.process.pid) for slot in slots if slot.process]
+    # The groups are killed last, because a descendant may have to clean up after the others.
+    for _, pid in processes:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    kill_tagged({compute_tag(c.launch_id, pid) for c, pid in processes if c.role == "agent"})
     for _, pid in processes:
         with suppress(ProcessLookupError):
             os.killpg(pid, signal.SIGKILL)
-    kill_tagged({compute_tag(c.launch_id, pid) for c, pid in processes if c.role == "agent"})
 
 
 def _wait_for_exits(slots: Sequence[_Slot], timeout_seconds: float) -> None:
@@ -200,11 +204,11 @@ class Supervisor:
             return
         _read_reports(slot, now)
         if slot.sigterm_time and now - slot.sigterm_time > SIGTERM_GRACE_SECONDS:
-            os.killpg(slot.process.pid, signal.SIGKILL)
+            os.kill(slot.process.pid, signal.SIGKILL)
 
     def _kill_suspended(self, now: float) -> None:
         for slot in self._slots:
             if slot.process is None or not is_suspended(slot.process.pid):
                 slot.running_time = now
             elif now - slot.running_time > SUSPENSION_LIMIT_SECONDS:
-                os.killpg(slot.process.pid, signal.SIGKILL)
+                os.kill(slot.process.pid, signal.SIGKILL)

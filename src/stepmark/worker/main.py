@@ -13,6 +13,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 
 # msgspec loads typing_extensions, whose patches of `typing` slow down the import of NumPy.
 import numpy  # noqa: F401
@@ -45,6 +46,7 @@ from stepmark.worker.rank_variables import (
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import Session, get_cache_directory
 from stepmark.worker.store_outages import start_outage_reports
+from stepmark.worker.termination import call_job_function, observe_signal_handlers
 from stepmark.worker.worker import run_function
 
 PRELOADED_MODULES = {"numpy": "numpy.random", "torch": "torch._dynamo"}
@@ -58,6 +60,7 @@ def main() -> None:
     faulthandler.enable()  # A crash in native code leaves a traceback in the rank's log.
     agent_pid = os.getppid()
     signal.signal(signal.SIGTERM, lambda *_: os.kill(agent_pid, signal.SIGTERM))
+    observe_signal_handlers()
     connection = socket.socket(fileno=int(sys.argv[1]))
     setup = receive_message(connection, msgspec.msgpack.Decoder(WorkerSetup))
     for descriptor in (connection.fileno(), *setup.list_descriptors()):
@@ -124,7 +127,7 @@ def _run_generation(session: Session) -> None:
             select_rules_version(saved_fingerprint)
             confirm_imported_indexes(session.index_exchange)
             with explain_missing_group():
-                run_function(session.program.function, session)
+                run_function(partial(call_job_function, session.program.function), session)
         except BaseException as error:
             if not session.is_fenced():
                 session.link.send(_create_failure(session, error))

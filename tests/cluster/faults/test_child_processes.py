@@ -1,5 +1,6 @@
 """What ends the job's child processes."""
 
+import secrets
 import signal
 from contextlib import suppress
 from pathlib import Path
@@ -52,6 +53,12 @@ def wait_for_helpers(cluster, tmp_path):
             helper.kill()
 
 
+def wait_for_worker(cluster, directory):
+    path = directory / "ready"
+    pid = wait_until(lambda: path.exists() and path.read_text(), cluster.read_log)
+    return psutil.Process(int(pid))
+
+
 def wait_for_exit(helpers):
     wait_until(lambda: all(map(has_ended, helpers)), lambda: helpers, timeout=30)
 
@@ -93,3 +100,48 @@ def test_helpers_end_if_their_launcher_and_agent_are_killed_together(cluster, wa
     wait_until(lambda: has_ended(agent))
     cluster.kill()
     assert not psutil.wait_procs(helpers[:1], timeout=1)[1]
+
+
+def test_stop_does_not_wait_for_a_pool_whose_process_got_sigterm(cluster, tmp_path):
+    cluster.start(f"{JOB_PATH}:train_with_pool", tmp_path, failure_timeout=2, **OPTIONS)
+    wait_until((tmp_path / "ready").exists, cluster.read_log)
+    cluster.wait_for_status(lambda status: status.state == "running")
+    terminate_all(cluster)
+    cluster.wait(75)
+
+
+@pytest.mark.parametrize("role", ["worker", "agent", "launcher"])
+def test_kill_frees_the_shared_memory_of_the_job(cluster, tmp_path, role):
+    segment = Path("/dev/shm", f"stepmark-test-{secrets.token_hex(8)}")
+    try:
+        cluster.start(f"{JOB_PATH}:train_with_shared_memory", tmp_path, segment.name, **OPTIONS)
+        worker = wait_for_worker(cluster, tmp_path)
+        {"worker": worker, "agent": worker.parent(), "launcher": cluster.process}[role].kill()
+        wait_for_exit([worker])
+        (tmp_path / "go").touch()
+        if role != "launcher":
+            assert "FileExistsError" not in cluster.wait().read_log()
+        wait_until(lambda: not segment.exists(), timeout=30)
+    finally:
+        segment.unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize(
+    ("location", "reaction", "signals_launcher"),
+    [("loop", "exit", False), ("end", "exit", True), ("end", "return", False)],
+)
+def test_sigterm_handler_of_the_job_neither_finishes_nor_fails_it(
+    cluster, tmp_path, location, reaction, signals_launcher
+):
+    arguments = (f"{JOB_PATH}:train_with_exit_handler", tmp_path, location, reaction)
+    cluster.start(*arguments, **OPTIONS)
+    worker = wait_for_worker(cluster, tmp_path)
+    if signals_launcher:
+        terminate_all(cluster)
+        cluster.wait(75)
+        cluster.start(*arguments, **OPTIONS)
+    else:
+        worker.terminate()
+    (tmp_path / "go").touch()
+    cluster.wait()
+    assert (tmp_path / "result").read_text() == str(sum(range(5)))
