@@ -111,7 +111,7 @@ def measure_exchange(rank, listeners, credentials, _wrap):
     """Median ms for an all_reduce of 4 bytes, 1 MB and 25 MB among 4 ranks."""
     addresses = dict(enumerate(listener.getsockname() for listener in listeners))
     listener = ExchangeListener(listeners[rank], credentials, 1)
-    group = ExchangeGroup(listener, rank, RANK_COUNT, addresses, bool)
+    group = ExchangeGroup(listener, rank, RANK_COUNT, addresses.get, bool)
     group.connect()
     medians = []
     for size, repeat_count in ((1, 500), (250_000, 100), (6_250_000, 5)):

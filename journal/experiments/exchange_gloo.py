@@ -45,7 +45,7 @@ class BuiltinBackend:
             self.listener,
             self.rank,
             len(self.addresses),
-            self.addresses,
+            self.addresses.get,
             report_wait=lambda peer_rank: None,
             name=f"run-{run_index}",
         )

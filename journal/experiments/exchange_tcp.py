@@ -85,7 +85,7 @@ def run_rank(rank, options, barrier, results):
         first_port = 9000 + index * options.ranks
         listener = ExchangeListener(create_listener(LOCAL_HOST, first_port + rank), CREDENTIALS, 1)
         addresses = {peer: (REFLECTED_HOST, first_port + peer) for peer in range(options.ranks)}
-        group = ExchangeGroup(listener, rank, options.ranks, addresses, bool)
+        group = ExchangeGroup(listener, rank, options.ranks, addresses.get, bool)
         group.connect()
         for link in group._links.values():
             for socket_option in socket_options:

@@ -6,7 +6,7 @@ after the last round every rank of the hypercube holds the OR of all controls.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -29,6 +29,8 @@ ROUND_COST_BYTES = 250_000
 Merge = Callable[[memoryview, memoryview], memoryview]
 # Source rank, destination rank and payload.
 RoutedMessage = tuple[int, int, bytes]
+# One halving round: the peer's rank, the segment that this rank keeps, and the peer's segment.
+Split = tuple[int, slice, slice]
 
 
 def count_halving_rounds(payload_bytes: int, round_count: int) -> int:
@@ -40,6 +42,10 @@ def count_halving_rounds(payload_bytes: int, round_count: int) -> int:
     while (round_count - count - 1) * (payload_bytes >> (count + 1)) > ROUND_COST_BYTES:
         count += 1
     return count
+
+
+def _divide_evenly(length: int, block_count: int) -> list[int]:
+    return [length * index // block_count for index in range(block_count + 1)]
 
 
 class ScratchBuffer:
@@ -65,9 +71,14 @@ class Collective:
         self._links = links
         self.rank = rank
         self.call = call
-        self._is_folded = rank >= get_cube_size(world_size)
+        self._cube_size = get_cube_size(world_size)
+        self._is_folded = rank >= self._cube_size
         self._fold_peer = get_fold_peer(rank, world_size)
         self._cube_peers = get_cube_peers(rank, world_size)
+
+    def compare_calls(self) -> None:
+        """Return once every rank has made this call."""
+        self.merge_payloads(memoryview(b""), lambda left, _right: left)
 
     def merge_payloads(self, payload: memoryview, merge: Merge) -> memoryview:
         """Combine all ranks' payloads, of any sizes, by recursive doubling."""
@@ -104,16 +115,108 @@ class Collective:
     def sum_elements(
         self, array_type: ArrayType, source: Array, result: Array, scratch: ScratchBuffer
     ) -> None:
-        """Write the sum of all ranks' source into result, which may be source itself.
-
-        Each element is summed over the same tree, however many rounds split the segment: first
-        the folded rank, then ranks at distance 1, 2, 4 and so on.
-        """
+        """Write the sum of all ranks' source into result, which may be source itself."""
         if self._fold_peer is not None and self._is_folded:
             self._swap_elements(self._fold_peer, source, None)
             self._swap_elements(self._fold_peer, None, result)
             return
+        halving_count = count_halving_rounds(source.nbytes, len(self._cube_peers))
+        splits = self._list_splits(_divide_evenly(len(source), 1 << halving_count))
+        self._sum_segment(array_type, source, result, splits, scratch)
+        self._gather_segments(result, splits)
 
+    def sum_blocks(
+        self,
+        array_type: ArrayType,
+        elements: Array,
+        bounds: Sequence[int],
+        shares: dict[int, slice],
+        scratch: ScratchBuffer,
+    ) -> None:
+        """Leave the sum of all ranks' elements[shares[rank]] there, and overwrite the rest.
+
+        Block i is elements[bounds[i] : bounds[i + 1]], with the shares of list_block_owners()[i].
+        """
+        if self._fold_peer is not None and self._is_folded:
+            self._swap_elements(self._fold_peer, elements, None)
+            self._swap_elements(self._fold_peer, None, elements[shares[self.rank]])
+            return
+        self._sum_segment(array_type, elements, elements, self._list_splits(bounds), scratch)
+        if self._fold_peer is not None:
+            self._swap_elements(self._fold_peer, elements[shares[self._fold_peer]], None)
+
+    def gather_blocks(
+        self, elements: Array, bounds: Sequence[int], shares: dict[int, slice]
+    ) -> None:
+        """Fill elements from each rank's elements[shares[rank]], laid out as for sum_blocks."""
+        self.compare_calls()  # The data rounds have descending dimensions.
+        if self._fold_peer is not None:
+            if self._is_folded:
+                self._swap_elements(self._fold_peer, elements[shares[self.rank]], None)
+                self._swap_elements(self._fold_peer, None, elements)
+                return
+            self._swap_elements(self._fold_peer, None, elements[shares[self._fold_peer]])
+        self._gather_segments(elements, self._list_splits(bounds))
+
+    def broadcast_elements(self, elements: Array, root: int) -> None:
+        """Scatter root's elements over the hypercube, and gather them. root's are only read."""
+        empty = elements[:0]
+        if self._fold_peer is not None:
+            if self._is_folded:
+                self._swap_elements(self._fold_peer, elements if self.rank == root else empty, None)
+                self._swap_elements(self._fold_peer, None, empty if self.rank == root else elements)
+                return
+            incoming = elements if self._fold_peer == root else empty
+            self._swap_elements(self._fold_peer, None, incoming)
+        gather_rounds = []
+        cube_root = root % self._cube_size
+        splits = self._list_splits(_divide_evenly(len(elements), self._cube_size))
+        for peer_rank, segment, peer_segment in splits:
+            distance = self.rank ^ peer_rank
+            own_half, peer_half = elements[segment], elements[peer_segment]
+            if self.rank ^ cube_root < distance:  # This rank has both halves.
+                self._swap_elements(peer_rank, peer_half, empty)
+                gather_rounds.append((peer_rank, own_half, empty))
+            elif peer_rank ^ cube_root < distance:
+                self._swap_elements(peer_rank, empty, own_half)
+                gather_rounds.append((peer_rank, empty, peer_half))
+            else:
+                self._swap_elements(peer_rank, empty, empty)
+                gather_rounds.append((peer_rank, own_half, peer_half))
+        for gather_round in reversed(gather_rounds):
+            self._swap_elements(*gather_round)
+        if self._fold_peer is not None:
+            outgoing = empty if self._fold_peer == root else elements
+            self._swap_elements(self._fold_peer, outgoing, None)
+
+    def _list_splits(self, bounds: Sequence[int]) -> list[Split]:
+        """bounds delimits 2**h blocks. After h rounds, this rank's segment is one of them."""
+        splits = []
+        start, stop = 0, len(bounds) - 1
+        for peer_rank in self._cube_peers[: stop.bit_length() - 1]:
+            middle = (start + stop) // 2
+            lower, upper = slice(bounds[start], bounds[middle]), slice(bounds[middle], bounds[stop])
+            if self.rank < peer_rank:
+                splits.append((peer_rank, lower, upper))
+                stop = middle
+            else:
+                splits.append((peer_rank, upper, lower))
+                start = middle
+        return splits
+
+    def _sum_segment(
+        self,
+        array_type: ArrayType,
+        source: Array,
+        result: Array,
+        splits: list[Split],
+        scratch: ScratchBuffer,
+    ) -> None:
+        """Write the sum of the segment that splits leave to this rank into that of result.
+
+        Each element is summed over the same tree, however many rounds split the segment: first
+        the folded rank, then ranks at distance 1, 2, 4 and so on.
+        """
         partial_sum = source
 
         def add_from_peer(peer_rank: int, outgoing: Array | None, segment: slice) -> None:
@@ -128,19 +231,15 @@ class Collective:
         segment = slice(0, len(source))
         if self._fold_peer is not None:
             add_from_peer(self._fold_peer, None, segment)
-        halving_count = count_halving_rounds(source.nbytes, len(self._cube_peers))
-        splits = []
-        for peer_rank in self._cube_peers[:halving_count]:
-            middle = (segment.start + segment.stop) // 2
-            lower, upper = slice(segment.start, middle), slice(middle, segment.stop)
-            segment, peer_segment = (lower, upper) if self.rank < peer_rank else (upper, lower)
+        for peer_rank, segment, peer_segment in splits:
             add_from_peer(peer_rank, partial_sum[peer_segment], segment)
-            splits.append((peer_rank, segment, peer_segment))
-        for peer_rank in self._cube_peers[halving_count:]:
+        for peer_rank in self._cube_peers[len(splits) :]:
             add_from_peer(peer_rank, partial_sum[segment], segment)
         if partial_sum is not result:
             result[:] = source
         canonicalize_elements(array_type, result[segment])
+
+    def _gather_segments(self, result: Array, splits: list[Split]) -> None:
         for peer_rank, segment, peer_segment in reversed(splits):
             self._swap_elements(peer_rank, result[segment], result[peer_segment])
         if self._fold_peer is not None:

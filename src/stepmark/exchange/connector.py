@@ -10,7 +10,6 @@ from stepmark.exchange.listener import (
     ACCEPTED,
     STALE_GENERATION,
     UNEXPECTED_RANK,
-    ExchangeListener,
     PeerHello,
     refuse_connection,
 )
@@ -51,14 +50,18 @@ class AbortSignal:
 
 
 class Connector:
-    """Owns the connections to peer_addresses, from the handshake until close()."""
+    """Owns a group's connections, from the handshake until close().
+
+    resolve_address(peer_rank) runs on a client thread. It may block, and is retried after OSError.
+    """
 
     def __init__(
         self,
         credentials: Credentials,
         generation: int,
         rank: int,
-        peer_addresses: dict[int, Address],
+        world_size: int,
+        resolve_address: Callable[[int], Address],
         group_name: str,
     ) -> None:
         self.abort_signal = AbortSignal()
@@ -66,17 +69,18 @@ class Connector:
         self._generation = generation
         self._rank = rank
         self._group_name = group_name
-        self._peer_addresses = peer_addresses
+        self._world_size = world_size
+        self._resolve_address = resolve_address
         self._condition = threading.Condition()
         self._connections: dict[int, socket.socket] = {}
         self._failure: ExchangeError | None = None
 
     def connect_peers(
-        self, listener: ExchangeListener, report_wait: Callable[[int], None]
+        self, peer_ranks: set[int], report_wait: Callable[[int], None]
     ) -> dict[int, socket.socket]:
+        """Return the connections to peer_ranks, which no earlier call has named."""
         self.abort_signal.raise_if_set()
-        listener.add_subscriber(self._group_name, self)
-        for peer_rank in self._peer_addresses:
+        for peer_rank in peer_ranks:
             if peer_rank < self._rank:
                 threading.Thread(target=self._run_client, args=[peer_rank], daemon=True).start()
         with self._condition:
@@ -84,9 +88,9 @@ class Connector:
                 self.abort_signal.raise_if_set()
                 if self._failure is not None:
                     raise self._failure
-                missing_ranks = self._peer_addresses.keys() - self._connections.keys()
+                missing_ranks = peer_ranks - self._connections.keys()
                 if not missing_ranks:
-                    return self._connections
+                    return {peer_rank: self._connections[peer_rank] for peer_rank in peer_ranks}
                 report_wait(min(missing_ranks))
                 self._condition.wait()
 
@@ -96,8 +100,7 @@ class Connector:
                 refuse_connection(connection, STALE_GENERATION)
             elif (
                 hello.target_rank != self._rank
-                or hello.rank < self._rank
-                or hello.rank not in self._peer_addresses
+                or not self._rank < hello.rank < self._world_size
                 or hello.rank in self._connections
             ):
                 refuse_connection(connection, UNEXPECTED_RANK)
@@ -149,7 +152,7 @@ class Connector:
                 retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
 
     def _open_connection(self, peer_rank: int) -> socket.socket:
-        address = self._peer_addresses[peer_rank]
+        address = self._resolve_address(peer_rank)
         connection = sockets.connect(address, self._credentials, HANDSHAKE_TIMEOUT_SECONDS)
         try:
             hello = PeerHello(self._generation, self._rank, peer_rank, self._group_name)

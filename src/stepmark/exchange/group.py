@@ -35,34 +35,26 @@ class ExchangeGroup:
     listener need distinct names.
     """
 
-    list_peer_ranks = staticmethod(get_peer_ranks)
-
     def __init__(
         self,
         listener: ExchangeListener,
         rank: int,
         world_size: int,
-        peer_addresses: dict[int, Address],
+        resolve_address: Callable[[int], Address],
         report_wait: Callable[[int], None],
         name: str = "",
         waiter: Waiter | None = None,
     ) -> None:
         _check_index("rank", rank, world_size)
-        peer_ranks = self.list_peer_ranks(rank, world_size)
-        if missing_ranks := [peer for peer in peer_ranks if peer not in peer_addresses]:
-            raise UsageError(f"peer_addresses lacks ranks {missing_ranks}, peers of rank {rank}")
         self.generation = listener.generation
         self.rank = rank
         self.world_size = world_size
         self._listener = listener
+        self._name = name
         self._report_wait = report_wait
         self._waiter = waiter or Waiter()
         self._connector = Connector(
-            listener.credentials,
-            listener.generation,
-            rank,
-            {peer: peer_addresses[peer] for peer in peer_ranks},
-            name,
+            listener.credentials, listener.generation, rank, world_size, resolve_address, name
         )
         self._links: dict[int, Link] | None = None
         self._scratch = ScratchBuffer()
@@ -70,18 +62,12 @@ class ExchangeGroup:
         self._failure: Exception | None = None
 
     def connect(self) -> None:
-        """Block until every peer is connected."""
+        """Block until every hypercube peer is connected."""
         with self._record_failure():
-            if self._links is not None:
-                return
-            connections = self._connector.connect_peers(self._listener, self._report_wait)
-            abort_signal = self._connector.abort_signal
-            self._links = {
-                peer_rank: Link(
-                    connection, self.rank, peer_rank, abort_signal, self._report_wait, self._waiter
-                )
-                for peer_rank, connection in connections.items()
-            }
+            if self._links is None:
+                self._links = {}
+                self._listener.add_subscriber(self._name, self._connector)
+                self._connect_peers(get_peer_ranks(self.rank, self.world_size))
 
     def abort(self) -> None:
         """Make the blocked call, if any, and all later calls raise ExchangeError."""
@@ -92,15 +78,12 @@ class ExchangeGroup:
         self._failure = None  # Its traceback holds the caller's frames, and so the user's state.
         self._scratch = ScratchBuffer()
 
-    def all_reduce(
-        self, value: Any, step: int, control: int, *, may_overwrite: bool = False
-    ) -> tuple[Any, int]:
+    def all_reduce(self, value: Any, step: int, control: int) -> tuple[Any, int]:
         """Return the sum as a new value of the same kind, with the same bits on every rank.
 
         Python ints are summed exactly. Arrays are summed in their own dtype, so fixed-width
         integers wrap around as in NumPy. Every NaN in the sum is the default quiet NaN. Beside
-        other scalars, the Python int 0 is a zero of their type. With may_overwrite, the sum of a
-        contiguous value with at least one dimension is computed in that value's memory.
+        other scalars, the Python int 0 is a zero of their type.
         """
         if type(value) is int:
             with self._run_collective("all_reduce", step, control, shape=()) as collective:
@@ -121,7 +104,7 @@ class ExchangeGroup:
         with self._run_collective(
             "all_reduce", step, control, dtype=array_type.get_dtype_name(), shape=array.shape
         ) as collective:
-            result = source if may_overwrite else allocate_elements(array_type)
+            result = allocate_elements(array_type)
             collective.sum_elements(array_type, source, result, self._scratch)
         return restore_value(array_type, result), collective.control
 
@@ -165,8 +148,18 @@ class ExchangeGroup:
 
     def barrier(self, step: int, control: int) -> int:
         with self._run_collective("barrier", step, control) as collective:
-            collective.merge_payloads(_EMPTY_PAYLOAD, _select_nonempty)
+            collective.compare_calls()
         return collective.control
+
+    def _connect_peers(self, peer_ranks: list[int]) -> None:
+        assert self._links is not None
+        missing_ranks = set(peer_ranks) - self._links.keys()
+        connections = self._connector.connect_peers(missing_ranks, self._report_wait)
+        abort_signal = self._connector.abort_signal
+        for peer_rank, connection in connections.items():
+            self._links[peer_rank] = Link(
+                connection, self.rank, peer_rank, abort_signal, self._report_wait, self._waiter
+            )
 
     @contextlib.contextmanager
     def _run_collective(

@@ -3,6 +3,7 @@
 After authentication the client sends a PeerHello. The server answers with one byte, once its own
 group of that name has connected or once it knows that it never will. A connection of a newer
 generation waits until this process ends, and its client then connects to the next process.
+An address request is answered with the address, or closed so that its client tries again.
 """
 
 import contextlib
@@ -10,13 +11,14 @@ import os
 import select
 import socket
 import threading
+from collections.abc import Callable
 from typing import Protocol
 
 import msgspec
 
 from stepmark.transport.admission import HandshakeLimiter, accept_in_thread
 from stepmark.transport.handshake import Credentials
-from stepmark.transport.sockets import receive_message
+from stepmark.transport.sockets import Address, receive_message, send_message
 
 ACCEPTED = b"A"
 STALE_GENERATION = b"G"
@@ -30,6 +32,8 @@ class PeerHello(msgspec.Struct, frozen=True):
     target_rank: int
     # Tells apart the groups of one generation. Ranks count within the group.
     group_name: str = ""
+    # Asks for the address of target_rank, a rank of the job, and joins no group.
+    is_address_request: bool = False
 
 
 class Subscriber(Protocol):
@@ -56,6 +60,7 @@ class ExchangeListener:
     ) -> None:
         self.credentials = credentials
         self.generation = generation
+        self.resolve_address: Callable[[int], Address] | None = None
         self._socket = listener_socket
         self._socket.setblocking(False)
         self._lock = threading.Lock()
@@ -123,6 +128,11 @@ class ExchangeListener:
             hello = receive_message(connection, _HELLO_DECODER)
         except OSError:
             connection.close()
+            return
+        if hello.is_address_request:
+            with connection, contextlib.suppress(OSError):
+                if hello.generation == self.generation and self.resolve_address:
+                    send_message(connection, self.resolve_address(hello.target_rank))
             return
         with self._lock:
             self._pending.append((hello, connection))

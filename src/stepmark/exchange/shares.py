@@ -1,7 +1,8 @@
-"""Collectives on large arrays, in which each rank sends each other rank its share directly.
+"""Collectives that write into large arrays, of which each rank owns one share.
 
-A sum has the bits of `ExchangeGroup.all_reduce`, because the owner of a share adds its terms over
-the same tree. No rank forwards data, whatever the rank count. See journal/sharded-training.md.
+In a small group, each rank sends each other rank its share directly. A larger group forwards the
+shares over the hypercube. Both add over the tree of `ExchangeGroup.all_reduce`, and so give its
+bits. See journal/sharded-training.md and journal/lazy-collectives.md.
 """
 
 from collections.abc import Iterator, Sequence
@@ -10,7 +11,8 @@ from typing import Any
 import numpy as np
 
 from stepmark.encoding import view_bytes
-from stepmark.exchange.algorithms import ROUND_COST_BYTES
+from stepmark.errors import UsageError
+from stepmark.exchange.algorithms import ROUND_COST_BYTES, Collective
 from stepmark.exchange.arrays import (
     Array,
     ArrayType,
@@ -19,31 +21,36 @@ from stepmark.exchange.arrays import (
 )
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.link import CollectiveCall, transfer_with_peers
-from stepmark.exchange.topology import list_additions
+from stepmark.exchange.topology import list_additions, list_block_owners
 
 # A chunk of this size stays in the cache from its checksum to its addition.
 CHUNK_BYTES = 1 << 20
+# The limit on one chunk of every share together, which bounds a large group's temporary memory.
+MAX_PASS_BYTES = 64 << 20
+# The largest group that connects every pair of ranks. It has no effect on a result.
+MAX_DIRECT_WORLD_SIZE = 16
 
 
 class ShareGroup(ExchangeGroup):
-    """Connects every pair of ranks. Arrays are flat, and lists of them are indexed by rank."""
+    """Arrays are flat, and lists of them are indexed by rank."""
+
+    _is_fully_connected = False
 
     @staticmethod
     def list_peer_ranks(rank: int, world_size: int) -> list[int]:
-        """Each rank starts with another peer."""
+        """Return the peers of a direct transfer. Each rank starts with another one."""
         return [(rank + distance) % world_size for distance in range(1, world_size)]
 
     def sum_in_place(self, array_type: ArrayType, elements: Array, step: int) -> None:
         arguments = {"dtype": array_type.get_dtype_name(), "shape": array_type.shape}
-        if self.is_small(elements.nbytes):
-            with self._run_collective("all_reduce", step, 0, **arguments) as collective:
-                collective.sum_elements(array_type, elements, elements, self._scratch)
-            return
-        shares = np.array_split(elements, self.world_size)
         with self._run_collective("all_reduce", step, 0, **arguments) as collective:
-            for chunks in _iterate_chunks(shares):
-                self._sum_chunks(collective.call, array_type, chunks, chunks[self.rank])
-                self._gather_chunks(collective.call, chunks)
+            if not self.is_small(elements.nbytes) and self._try_connect_all(collective):
+                for chunks in _iterate_chunks(np.array_split(elements, self.world_size)):
+                    self._sum_chunks(collective.call, array_type, chunks, chunks[self.rank])
+                    self._gather_chunks(collective.call, chunks)
+                return
+            for [chunk] in _iterate_chunks([elements], MAX_PASS_BYTES):
+                collective.sum_elements(array_type, chunk, chunk, self._scratch)
 
     def reduce_scatter(
         self, array_type: ArrayType, shares: Sequence[Array], output: Array, step: int
@@ -51,21 +58,41 @@ class ShareGroup(ExchangeGroup):
         """Write the sum of all ranks' shares[rank] into output, which may be that share."""
         arguments = _describe_shares(array_type.get_dtype_name(), shares)
         with self._run_collective("reduce_scatter", step, 0, **arguments) as collective:
+            is_direct = self._try_connect_all(collective)
             for *chunks, output_chunk in _iterate_chunks([*shares, output]):
-                self._sum_chunks(collective.call, array_type, chunks, output_chunk)
+                if is_direct:
+                    self._sum_chunks(collective.call, array_type, chunks, output_chunk)
+                    continue
+                bounds, slices = _compute_layout(chunks)
+                packed = np.concatenate([chunks[rank] for rank in slices])
+                collective.sum_blocks(array_type, packed, bounds, slices, self._scratch)
+                output_chunk[:] = packed[slices[self.rank]]
 
     def gather_in_place(self, dtype: str, shares: Sequence[Array], step: int) -> None:
         """Send shares[rank] to every peer, and overwrite the other shares."""
         arguments = _describe_shares(dtype, shares)
         with self._run_collective("all_gather", step, 0, **arguments) as collective:
+            is_direct = self._try_connect_all(collective)
             for chunks in _iterate_chunks(shares):
-                self._gather_chunks(collective.call, chunks)
+                if is_direct:
+                    self._gather_chunks(collective.call, chunks)
+                    continue
+                bounds, slices = _compute_layout(chunks)
+                packed = np.empty(bounds[-1], chunks[self.rank].dtype)
+                packed[slices[self.rank]] = chunks[self.rank]
+                collective.gather_blocks(packed, bounds, slices)
+                for rank, chunk in self._select_peers(chunks).items():
+                    chunk[:] = packed[slices[rank]]
 
     def broadcast_in_place(self, dtype: str, elements: Array, root: int, step: int) -> None:
-        """The root sends one share to each peer, which passes it to the other peers."""
+        """Overwrite elements with root's. Each peer receives one share, and passes it on."""
         receivers = [rank for rank in range(self.world_size) if rank != root]
         arguments = {"root": root, "dtype": dtype, "shape": elements.shape}
         with self._run_collective("broadcast", step, 0, **arguments) as collective:
+            if not self._try_connect_all(collective):
+                for [chunk] in _iterate_chunks([elements], MAX_PASS_BYTES):
+                    collective.broadcast_elements(chunk, root)
+                return
             for slices in _iterate_chunks(np.array_split(elements, len(receivers))):
                 chunks = dict(zip(receivers, slices, strict=True))
                 if self.rank == root:
@@ -81,6 +108,17 @@ class ShareGroup(ExchangeGroup):
     def is_small(self, size_bytes: int) -> bool:
         """Whether the hypercube's few messages cost less than one for each peer."""
         return self.world_size == 1 or size_bytes <= ROUND_COST_BYTES
+
+    def _try_connect_all(self, collective: Collective) -> bool:
+        """Connect every pair of ranks on first use, or return False if the group is too large."""
+        assert self._links is not None
+        if self.world_size > MAX_DIRECT_WORLD_SIZE:
+            return False
+        if not self._is_fully_connected:
+            collective.compare_calls()  # A rank in another call would never connect.
+            self._connect_peers(self.list_peer_ranks(self.rank, self.world_size))
+            self._is_fully_connected = True
+        return True
 
     def _sum_chunks(
         self, call: CollectiveCall, array_type: ArrayType, chunks: list[Array], output: Array
@@ -120,10 +158,28 @@ class ShareGroup(ExchangeGroup):
 
 
 def _describe_shares(dtype: str, shares: Sequence[Array]) -> dict[str, Any]:
-    return {"dtype": dtype, "shape": (sum(map(len, shares)),)}
+    """Unequal lengths are listed, because no message of the hypercube shows a share's bounds."""
+    if len({share.dtype for share in shares}) > 1:
+        raise UsageError(f"the tensors of a list must all have dtype {dtype}")
+    lengths = tuple(map(len, shares))
+    return {"dtype": dtype, "shape": lengths if len(set(lengths)) > 1 else (sum(lengths),)}
 
 
-def _iterate_chunks(arrays: Sequence[Array]) -> Iterator[list[Array]]:
-    length = CHUNK_BYTES // arrays[0].itemsize
+def _compute_layout(chunks: list[Array]) -> tuple[list[int], dict[int, slice]]:
+    """Return the bounds of the hypercube's blocks, and each rank's slice, in ascending order."""
+    bounds, slices, offset = [0], {}, 0
+    for ranks in list_block_owners(len(chunks)):
+        for rank in ranks:
+            slices[rank] = slice(offset, offset + len(chunks[rank]))
+            offset += len(chunks[rank])
+        bounds.append(offset)
+    return bounds, slices
+
+
+def _iterate_chunks(
+    arrays: Sequence[Array], chunk_bytes: int | None = None
+) -> Iterator[list[Array]]:
+    chunk_bytes = chunk_bytes or min(CHUNK_BYTES, MAX_PASS_BYTES // len(arrays))
+    length = chunk_bytes // arrays[0].itemsize
     for start in range(0, max(1, *map(len, arrays)), length):
         yield [array[start : start + length] for array in arrays]

@@ -29,6 +29,24 @@ def get_peer_ranks(rank: int, world_size: int) -> list[int]:
     return sorted(get_cube_peers(rank, world_size) + ([] if fold_peer is None else [fold_peer]))
 
 
+def get_next_hop(rank: int, target_rank: int, world_size: int) -> int:
+    """Return the peer of rank that is one link closer to target_rank, which is another rank."""
+    cube_size, difference = get_cube_size(world_size), rank ^ target_rank
+    return rank ^ (cube_size if rank >= cube_size else difference & -difference)
+
+
+@functools.cache
+def list_block_owners(world_size: int) -> list[range]:
+    """Return the ranks that own each block of an array that every hypercube round has halved.
+
+    The lower rank of a pair keeps the lower half. A rank shares its block with its folded rank.
+    """
+    cube_ranks = [0]
+    for distance in get_cube_peers(0, world_size):
+        cube_ranks = [rank + offset for rank in cube_ranks for offset in (0, distance)]
+    return [range(rank, world_size, len(cube_ranks)) for rank in cube_ranks]
+
+
 @functools.cache
 def list_additions(world_size: int) -> list[tuple[int, int]]:
     """Return the tree of a sum, as steps that add the second rank's term to the first rank's."""

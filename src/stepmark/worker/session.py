@@ -15,6 +15,7 @@ import msgspec
 from stepmark.data.index.index_exchange import IndexExchange
 from stepmark.data.source import UNKNOWN_STEP_COUNT, InputContext
 from stepmark.errors import ForkError, Rollback
+from stepmark.exchange.addresses import AddressResolver
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
@@ -84,11 +85,14 @@ class Session:
         self.listener = ExchangeListener(
             socket.socket(fileno=config.listener_descriptor), config.credentials, self.generation
         )
+        self.resolver = AddressResolver(
+            self.listener, assignment.rank, assignment.world_size, assignment.peer_addresses
+        )
         self._group = ExchangeGroup(
             self.listener,
             assignment.rank,
             assignment.world_size,
-            assignment.peer_addresses,
+            self.resolver.resolve_address,
             self._report_wait,
             waiter=self.create_waiter(),
         )

@@ -30,6 +30,12 @@ def test_unequal_shares_are_read_once_in_each_epoch(create_cluster):
     )
 
 
+def test_init_process_group_waits_for_no_other_rank(cluster):
+    job = f"{JOBS}:send_before_rank_zero_has_a_group"
+    GatedRun(cluster, job, workers=3, restart_limit=1).start()
+    cluster.wait(exit_code=0)
+
+
 def test_small_float8_tensors_are_transferred(cluster):
     GatedRun(cluster, f"{JOBS}:transfer_float8_tensors", workers=2, restart_limit=1).start()
     cluster.wait(exit_code=0)

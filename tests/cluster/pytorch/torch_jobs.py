@@ -107,6 +107,20 @@ def read_unequal_shares(worker):
         worker.emit("".join(f"{batch.epoch} {record}\n" for record in ids).encode())
 
 
+def send_before_rank_zero_has_a_group(worker):
+    """Ranks 1 and 2 are not hypercube peers, so rank 0 has to forward an address."""
+    if worker.rank:
+        init_process_group(worker)
+        tensor = torch.tensor([worker.rank])
+        dist.send(tensor, 2) if worker.rank == 1 else dist.recv(tensor, 1)
+        assert tensor == 1
+    assert worker.all_reduce(1) == 3
+    if not worker.rank:
+        init_process_group(worker)
+    for _ in worker.steps({}, TorchLoader(StatefulDataLoader([worker.rank]))):
+        dist.barrier()
+
+
 def reduce_unsupported_dtype(worker):
     init_process_group(worker)
     dist.all_reduce(torch.zeros(3, dtype=torch.float8_e5m2))

@@ -49,7 +49,7 @@ class LocalRanks:
         arguments = {
             "listener": self.listeners[rank],
             "world_size": self.world_size,
-            "peer_addresses": self.addresses,
+            "resolve_address": overrides.pop("peer_addresses", self.addresses).get,
             "report_wait": lambda peer_rank: None,
         }
         group = group_class(rank=rank, **arguments | overrides)

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from stepmark.exchange import algorithms
+from stepmark.exchange.arrays import view_as_array
 from stepmark.exchange.group import ExchangeError
+from stepmark.exchange.shares import ShareGroup
 from tests.unit.exchange.harness import TIMEOUT_SECONDS, LocalRanks
 from tests.unit.exchange.test_collectives import create_inputs, sum_reference_tree
 
@@ -31,8 +33,8 @@ def test_sum_in_place_follows_the_reference_tree(world_size, round_cost_bytes, m
     inputs = create_inputs(world_size, 1001)
     expected = np.tile(sum_reference_tree(inputs), (world_size, 1))
     with LocalRanks(world_size) as ranks:
-        ranks.connect_all().run_all(
-            lambda group: group.all_reduce(inputs[group.rank], 0, 0, may_overwrite=True)
+        ranks.connect_all(group_class=ShareGroup).run_all(
+            lambda group: group.sum_in_place(*view_as_array(inputs[group.rank]), 0)
         )
     assert inputs.tobytes() == expected.tobytes()
 

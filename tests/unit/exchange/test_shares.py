@@ -18,6 +18,13 @@ def use_small_chunks(monkeypatch):
     monkeypatch.setattr(shares, "ROUND_COST_BYTES", 8)
 
 
+@pytest.fixture(params=["direct", "hypercube"])
+def select_schedule(request, monkeypatch):
+    if request.param == "hypercube":
+        monkeypatch.setattr(shares, "MAX_DIRECT_WORLD_SIZE", 0)
+        monkeypatch.setattr(shares, "MAX_PASS_BYTES", 1024)
+
+
 def generate_terms(world_size, length, dtype):
     rng = np.random.default_rng(length)
     terms = rng.normal(size=(world_size, length)) * 10.0 ** rng.integers(
@@ -28,7 +35,7 @@ def generate_terms(world_size, length, dtype):
 
 
 @pytest.mark.parametrize("world_size", WORLD_SIZES)
-def test_sums_have_the_bits_of_all_reduce(world_size):
+def test_sums_have_the_bits_of_all_reduce(world_size, select_schedule):
     def compare_sums(group):
         for length, dtype in [(0, "f4"), (3, "f8"), (701, "f4"), (300, "f2"), (90, "c8")]:
             term = generate_terms(world_size, length, dtype)[group.rank]
@@ -47,14 +54,15 @@ def test_sums_have_the_bits_of_all_reduce(world_size):
         ranks.connect_all(group_class=ShareGroup).run_all(compare_sums)
 
 
-@pytest.mark.parametrize("world_size", WORLD_SIZES[1:4])
-def test_gather_and_broadcast_fill_every_rank(world_size):
+@pytest.mark.parametrize("world_size", WORLD_SIZES[1:])
+def test_gather_and_broadcast_fill_every_rank(world_size, select_schedule):
     def compare_copies(group):
         gathered = np.full((world_size, 100), group.rank)
         group.gather_in_place("int64", list(gathered), 0)
         assert (np.arange(world_size) == gathered.T).all()
         for root in range(world_size):
             elements = np.arange(301) * group.rank
+            elements.flags.writeable = group.rank != root
             group.broadcast_in_place("int64", elements, root, 0)
             assert (elements == np.arange(301) * root).all()
 

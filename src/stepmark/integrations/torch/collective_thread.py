@@ -15,7 +15,6 @@ from stepmark.integrations.torch.checksums import compute_checksum, is_repeatabl
 from stepmark.integrations.torch.collectives import TensorCollectives
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.progress import NOT_WAITING
-from stepmark.transport.sockets import Address
 from stepmark.worker.session import Session
 
 ClassT = TypeVar("ClassT", bound=type)
@@ -43,28 +42,21 @@ def _report_wait(session: Session, waiter: object, peer_rank: int) -> None:
 class CollectiveThread:
     """The exchange connections of one process group. They open at its first collective.
 
-    `members` has the job rank of each group rank. `addresses` is indexed by job rank. With
-    `is_channel`, the rank counts as waiting only in `Work.wait`: it may hang after an `irecv`.
+    `members` has the job rank of each group rank. With `is_channel`, the rank counts as waiting
+    only in `Work.wait`: it may hang after an `irecv`.
     """
 
     def __init__(
-        self,
-        session: Session,
-        name: str,
-        members: list[int],
-        addresses: list[Address],
-        *,
-        is_channel: bool = False,
+        self, session: Session, name: str, members: Sequence[int], *, is_channel: bool = False
     ) -> None:
-        self._session, self._name = session, name
-        self._members, self._addresses = members, addresses
+        self._session, self._name, self._members = session, name, members
         rank = members.index(session.assignment.rank)
         self._channel_peer = members[1 - rank] if is_channel else NOT_WAITING
         self.group = ShareGroup(
             session.listener,
             rank,
             len(members),
-            {index: addresses[member] for index, member in enumerate(members)},
+            lambda peer: session.resolver.resolve_address(members[peer]),
             lambda peer: _report_wait(session, self, NOT_WAITING if is_channel else members[peer]),
             name,
             session.create_waiter(),
@@ -83,7 +75,7 @@ class CollectiveThread:
         """Return the thread of a group that consists of these `ranks` of this one."""
         members = [self._members[rank] for rank in ranks]
         return CollectiveThread(
-            self._session, f"{self._name}/{name}", members, self._addresses, is_channel=is_channel
+            self._session, f"{self._name}/{name}", members, is_channel=is_channel
         )
 
     def submit(

@@ -18,6 +18,7 @@ def init_process_group(worker: Worker) -> None:
     """Replace `torch.distributed.init_process_group`. Every rank calls it in the job's function.
 
     The group runs on the job's exchange, with its encryption, and opens no port of its own.
+    The call waits for no other rank: a group connects at its first collective.
     """
     session = get_session(worker)
     if dist.is_initialized():
@@ -27,12 +28,9 @@ def init_process_group(worker: Worker) -> None:
             "torch.distributed.init_process_group"
         )
     set_rank(worker.rank, is_distributed=True)
-    # Addresses differ between generations, so they bypass the replay check.
-    addresses = session.run_all_gather(tuple(session.config.address))
 
     def create_group(options: Any, _backend_options: object) -> FencedProcessGroup:
-        members = list(range(worker.world_size))
-        thread = CollectiveThread(session, f"torch/{options.group_id}", members, addresses)
+        thread = CollectiveThread(session, f"torch/{options.group_id}", range(worker.world_size))
         return FencedProcessGroup(thread)
 
     register_module_module_registration_hook(register_wrapper)

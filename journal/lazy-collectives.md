@@ -1,0 +1,42 @@
+# Lazy connections, large groups and nested sums
+
+## Problem
+
+In 0.4.0, a `torch.distributed` group connected every pair of ranks at its first collective, with one thread for
+each handshake. 16,384 ranks would need 134 million connections. `init_process_group` also gathered every
+rank's address on every rank, so it waited for all ranks and moved a quadratic number of bytes.
+
+## Addresses
+
+An assignment has the addresses of the rank's hypercube peers. A large default group needs no others. A subgroup
+or a `send` does, and only its own members take part, so the lookup cannot be a collective.
+
+| Option | Cost (projected) | Verdict |
+|---|---|---|
+| Gather at the first collective | N addresses for each rank | Deadlocks if that collective is a subgroup's |
+| Gather on a background thread | The same | Still quadratic, and connects at once |
+| All addresses in each assignment | N² addresses from the leader | Moves the cost to the busiest process |
+| Ask each rank on the path in turn | log2(N) short connections | Uses links that the job does not otherwise need |
+| **Forward the request over the hypercube** | log2(N) + 2 short connections at most | Chosen. Each hop caches the answer. |
+
+The lookup runs on the connector's client thread, so that thread's retries and aborts cover it. Meanwhile
+`waiting_for` names the peer, not a forwarding rank. Listener threads answer, whatever the job's thread is doing.
+
+The cost: `init_process_group` no longer serves a rank that opens a dataset alone before it. That rank now waits
+for the others' next collective of `worker`, or for 30 s, as it always did after the call.
+
+## Schedules
+
+Every group first connects its hypercube. A group of up to 16 ranks adds the other pairs at its first direct
+transfer, because a folded rank doubles the bytes on the hypercube's critical path (`sharded-training.md`). The ranks
+compare their calls before that: a rank in another call would never connect, and the error would become a hang.
+
+Larger groups use the code of `worker.all_reduce`, in passes of at most 64 MiB:
+
+- `reduce_scatter` is its halving phase. The tree must add at distance 1 first, so the shares are packed in the order
+  of their bit-reversed ranks. Halving from the highest dimension would need no copy, but changes the bits.
+- `all_gather` is its doubling phase, after a round of headers in ascending order.
+- `broadcast` scatters and gathers, and sends no rank a segment that it has.
+
+The limit of 16 is a judgement, not a measured optimum. Above it, a rank count that is no power of two has about
+twice the bytes on its critical path as in 0.4.0 (projected).
