@@ -75,6 +75,10 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [known-wrong-results.md](known-wrong-results.md) | The test of each wrong result of 0.2.0, and a trial of the migration |
 | [upgraded-programs.md](upgraded-programs.md) | Resuming the programs that 0.2.0 interrupted; `--allow-change state` |
 | [object-keys.md](object-keys.md) | Keys that are objects, after a change of the code |
+| [changed-programs.md](changed-programs.md) | Replacing saved values only by key; what earlier releases' checkpoints need |
+| [early-refusals.md](early-refusals.md) | When to fail a job that cannot resume |
+| [user-code-thread.md](user-code-thread.md) | Running transforms and user datasets in the step's thread |
+| [archive-trust.md](archive-trust.md) | The classes and functions that an archive may name |
 | [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [library-review.md](library-review.md) | Library assumptions |
 | [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |

@@ -24,7 +24,8 @@ def list_anchors(page):
 
 def list_broken_links(page):
     broken_links = []
-    for link in re.findall(r"\]\(([^)\s]+)\)", read_without_code_blocks(page)):
+    text = re.sub(r"`[^`\n]*`", "", read_without_code_blocks(page))
+    for link in re.findall(r"\]\(([^)\s]+)\)", text):
         url = urlsplit(link)
         if url.scheme:
             continue

@@ -1,4 +1,4 @@
-"""One expected failure for each bug in the README's known issues that a script shows.
+"""One expected failure for each bug in docs/known-issues.md that a script shows.
 
 A script runs the real programs. It exits 1 if the bug shows, 0 if the promise holds, and 2 if its setup failed.
 `--control` leaves its trigger out. Some need root, strace, nftables or iproute2. A fix replaces its script by a

@@ -1,4 +1,4 @@
-"""Faults that remain after partial fixes. The README's known issues describe them."""
+"""Faults that remain after partial fixes. docs/known-issues.md describes them."""
 
 import calendar
 import ctypes
