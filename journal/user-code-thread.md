@@ -25,5 +25,11 @@ releases the GIL. The ranges are of three alternating runs on 32 cores with a lo
 own datasets are no longer read ahead, which replaces the lock and loses the overlap.
 
 **A wrong guess** was that the detection of global draws and the tokenizer's lock could go too. Stored jobs rely on both. So does a
-`GeneratedDataset`, which stays prefetched, and whose function may seed a global generator inside `fork_rng`. Only the
-dataset's lock and the profiler for the methods of `torch.default_generator` were deleted.
+`GeneratedDataset`, which stays prefetched, and whose function may seed a global generator inside `fork_rng`.
+
+Two deletions were undone, because each broke a `GeneratedDataset` that 0.4.0 ran exactly with the default `prefetch`:
+
+| Deleted | The function | Result |
+|---|---|---|
+| The profiler for the methods of `torch.default_generator` | Saves, seeds and restores that generator | The steps drew other numbers. |
+| The dataset's lock | Seeds one `RandomState` for each record, and a step evaluates on the same dataset | Wrong records, and exit code 0 |

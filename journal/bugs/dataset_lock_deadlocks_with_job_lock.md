@@ -13,5 +13,3 @@ as at most 1 s. Removing the lock would bring back wrong records in plain use.
 
 **Cost.** Such a job waits 10 s once in each process. A slow read cannot be told from a deadlock, so after it the loaders can race
 as in 0.3.0.
-
-**Since then,** the lock and its tests [were deleted](../user-code-thread.md).

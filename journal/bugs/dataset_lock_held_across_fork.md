@@ -10,5 +10,3 @@ forked child continued its iterator. Release 0.3.0 and commit 7c01453 pass.
 **Test.** `test_forked_child_continues_an_iterator_during_the_read_of_another_loader` in `tests/unit/data/test_shared_datasets.py`.
 
 **Cost.** The reads of an inherited iterator are not serialized, as in 0.3.0.
-
-**Since then,** the lock and its tests [were deleted](../user-code-thread.md).

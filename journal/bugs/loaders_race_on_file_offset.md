@@ -14,6 +14,7 @@ reads from an inner loader, and no lock covers the step's own reads. The lock is
 
 **Its cost.** Two loaders no longer read one dataset in parallel.
 
-**Fix.** The lock is deleted. User code runs in the step's thread by default; [the decision](../user-code-thread.md) has the cost.
+**Fix.** User code runs in the step's thread by default; [the decision](../user-code-thread.md) has the cost. The lock stays, because a
+`GeneratedDataset` is still prefetched.
 
 **Test.** `test_loaders_and_steps_may_share_a_file`.

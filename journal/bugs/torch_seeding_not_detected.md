@@ -22,6 +22,3 @@ thread that has another profiler, are not traced.
 
 **Test.** `test_late_restore_runs_between_steps_by_default` in `tests/unit/data/test_global_draws.py`, which keeps the expected
 failure for `prefetch=8`.
-
-The profiler is deleted. So prefetched code that seeds or restores through the generator's methods may go unnoticed, now in the
-first batch too, and so may a `tokenize` or packed dataset that later sets one constant seed in that way.

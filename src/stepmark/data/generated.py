@@ -1,5 +1,8 @@
 """Datasets whose records come from a function of their ids."""
 
+import logging
+import os
+import threading
 import weakref
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, Protocol, runtime_checkable
@@ -13,6 +16,7 @@ from stepmark.data.layout import (
     MAX_BLOCK_COUNT,
     DatasetLayout,
     IntArray,
+    RecordReader,
     compute_starts,
     divide_up,
 )
@@ -22,7 +26,11 @@ from stepmark.errors import MismatchError, UsageError
 MAX_RECORD_COUNT = 2**40
 MAX_SHARD_COUNT = 2**22
 _MIN_BLOCK_RECORDS = 1024
+_LOCK_TIMEOUT_SECONDS = 10.0
+_LOCK_ATTEMPT_COUNT = 10
+"""The timeout is divided into attempts, so that a pause of the process uses up only one."""
 
+logger = logging.getLogger(__name__)
 _generated_datasets = weakref.WeakValueDictionary[int, "GeneratedDataset"]()
 
 
@@ -128,10 +136,6 @@ def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS
     block_starts = np.arange(first_blocks[-1] + 1) * block_records
     block_starts[:-1] += np.repeat((shard_starts - first_blocks * block_records)[:-1], block_counts)
     block_starts[-1] = record_count
-
-    def read_records(ids: IntArray, segments: object) -> Any:
-        return call_user_code(dataset.read_records, ids.copy())
-
     return DatasetLayout(
         fingerprint=(
             f"{dataset.get_fingerprint()}: {record_count} records in {len(sizes)} shards, "
@@ -139,5 +143,48 @@ def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS
         ),
         block_starts=block_starts,
         block_bytes=0,
-        create_reader=lambda cancelled: read_records,
+        create_reader=lambda cancelled: _create_reader(dataset),
     )
+
+
+class _SharedReader:
+    """Serializes the reads of a dataset, because two loaders would race on its file offset."""
+
+    def __init__(self, dataset: Dataset) -> None:
+        self._dataset = dataset
+        self._lock = threading.RLock()
+        self._process_id = os.getpid()
+        self._has_timed_out = False
+
+    def read_records(self, ids: IntArray) -> Any:
+        is_locked = self._acquire_lock()
+        try:
+            return self._dataset.read_records(ids)
+        finally:
+            if is_locked:
+                self._lock.release()
+
+    def _acquire_lock(self) -> bool:
+        """The owner thread may be absent after a fork, or blocked on a lock of the caller."""
+        if self._has_timed_out or os.getpid() != self._process_id:
+            return False
+        timeout = _LOCK_TIMEOUT_SECONDS / _LOCK_ATTEMPT_COUNT
+        if any(self._lock.acquire(timeout=timeout) for _ in range(_LOCK_ATTEMPT_COUNT)):
+            return True
+        self._has_timed_out = True
+        logger.warning(
+            "a loader has waited %g s for another loader's call of %s.read_records, so their calls "
+            "now run concurrently. Unless it is thread-safe, create a dataset for each loader.",
+            _LOCK_TIMEOUT_SECONDS,
+            type(self._dataset).__name__,
+        )
+        return False
+
+
+_shared_readers = weakref.WeakValueDictionary[tuple[int, int], _SharedReader]()
+"""By process id and dataset id."""
+
+
+def _create_reader(dataset: Dataset) -> RecordReader:
+    reader = _shared_readers.setdefault((os.getpid(), id(dataset)), _SharedReader(dataset))
+    return lambda ids, segments: call_user_code(reader.read_records, ids.copy())

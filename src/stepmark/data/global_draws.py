@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
-from stepmark.data.generator_setters import setter_observer
+from stepmark.data.generator_setters import setter_observer, trace_torch_methods
 from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.errors import UsageError
 from stepmark.state.codec.generators import GLOBAL_GENERATOR_MODULES, get_global_state
@@ -78,9 +78,7 @@ class DrawMonitor:
         with record_draws(self.names) as names:
             result = function(*arguments)
         may_draw = self.step == 0 and not is_tokenizer
-        # A seed through a method of PyTorch's generator changes nothing when it is repeated.
-        required_count = 1 if "torch" in names else _CONFIRMATION_COUNT
-        while names and pickled and not may_draw and exclusive_call_count < required_count:
+        while names and pickled and not may_draw and exclusive_call_count < _CONFIRMATION_COUNT:
             exclusive_call_count += self.wait_for_request(time.monotonic() - start_time)
             with record_draws(names) as names:
                 function(*pickle.loads(pickled))
@@ -138,6 +136,7 @@ def call_user_code(
     if monitor is None or (monitor.is_synchronous and not is_tokenizer):
         return function(*arguments)
     token = setter_observer.set(partial(monitor.check_setter, is_tokenizer))
+    function = partial(trace_torch_methods, function, monitor.step == 0)
     try:
         if not monitor.names:
             return function(*arguments)

@@ -210,7 +210,7 @@ def seed_torch_generator(seed):
 def test_seeding_through_a_method_of_the_generator_is_refused(tmp_path, first_id):
     def augment_document(record):
         if record["id"] >= first_id:
-            seed_torch_generator(1 + record["id"])
+            seed_torch_generator(1)
         return [1]
 
     seed_torch(0)
@@ -298,11 +298,7 @@ def draw_and_restore(request):
     return request.param
 
 
-def test_transform_that_restores_a_generator_runs_between_steps(
-    tmp_path, draw_and_restore, request
-):
-    if draw_and_restore is draw_and_restore_torch_generator:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="torch_seeding_not_detected"))
+def test_transform_that_restores_a_generator_runs_between_steps(tmp_path, draw_and_restore):
     loader = open_loader(tmp_path, transform=lambda record, _rng: draw_and_restore())
 
     def run_step():
@@ -329,6 +325,8 @@ def test_late_restore_runs_between_steps_by_default(draw_and_restore):
 
 def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_restore, request):
     if draw_and_restore is draw_and_restore_torch_generator:
+        # After a seed that an earlier test has set through a method, every method call is traced.
+        seed_torch(0)
         request.applymarker(pytest.mark.xfail(strict=True, reason="torch_seeding_not_detected"))
 
     def add_noise(record, _rng):
