@@ -7,10 +7,12 @@
 - **Attempt.** A snapshot stored those that the loop had changed. A tester of that fix, a model, showed that a job which
   positions such a loader itself, with `islice`, was then advanced twice, and finished with wrong output. That job is exact
   in 0.3.0 and follows the meaning of `process_local`, and a snapshot cannot tell it from the other. The fix was undone.
-- **Fix.** The first snapshot names `loader<order>` if a listed loader, its samplers or its dataset have a `generator` outside
+- **Fix.** The first snapshot names `loader<order>` if a listed loader, its samplers, its dataset or its collator have a generator outside
   `state`, or if Accelerate calls their `set_epoch`. A resume makes the same check before its first step. A prototype compared the
   generators' states instead, which names the loader only after its first pass, possibly hours later.
-- **Left.** A loader that a step creates and keeps, and a job's own sampler with another kind of generator, are covered by the
+- **A first version** read only PyTorch generators named `generator`, and no collator. A job with
+  `DataCollatorForLanguageModeling(seed=1)` then finished with other masks and exit code 0.
+- **Left.** A loader that a step creates and keeps, and a generator that is no direct attribute of those objects, are covered by the
   listed variable and not named.
 - **Test.** `test_shuffled_loader_is_named_before_its_first_pass` in `tests/unit/state/test_validation_loaders.py`.
 - **Cost.** A job that positions the loader itself, or whose results ignore the order, must list the name.

@@ -1,5 +1,6 @@
 """A data loader in `process_local` draws as it does without a resume, or is named."""
 
+import random
 from itertools import chain, islice, repeat
 from types import SimpleNamespace
 
@@ -141,6 +142,47 @@ def test_shuffled_loader_with_a_generator_of_the_state_has_the_plain_orders(load
 
     expected = [batch.tolist() for batch in chain(*repeat(create_loader(), STEP_COUNT))]
     assert LocalWorker(STEP_COUNT, [1, 3, 4]).run_job(validate) == expected
+
+
+class RandomComponent:
+    """A dataset, a sampler or a collator."""
+
+    def __init__(self, rng):
+        self.rng = rng
+
+    def __len__(self):
+        return 1
+
+    def __iter__(self):
+        return iter([self[0]])
+
+    def __getitem__(self, _):
+        if isinstance(self.rng, torch.Generator):
+            return torch.randint(1000, (), generator=self.rng).item()
+        return int(1000 * self.rng.random())
+
+    __call__ = __getitem__
+
+
+@pytest.mark.parametrize("argument", ["dataset", "sampler", "collate_fn"])
+@pytest.mark.parametrize(
+    "create_rng", [random.Random, np.random.default_rng, lambda _: torch.Generator()]
+)
+def test_generator_of_a_component_is_named_unless_it_is_in_the_state(argument, create_rng):
+    def create_loader(rng):
+        options = {"dataset": range(1000), "sampler": [0], argument: RandomComponent(rng)}
+        return torch.utils.data.DataLoader(**options)
+
+    def validate(worker, is_saved):
+        state = {"values": [], "rng": create_rng(1)}
+        loader = create_loader(state["rng"] if is_saved else create_rng(1))
+        for _ in worker.steps(state, process_local=["loader"]):
+            state["values"] += map(int, loader)
+        return state["values"]
+
+    assert list_lost_names(validate, False) == ["loader<order>"]
+    expected = list(map(int, chain(*repeat(create_loader(create_rng(1)), STEP_COUNT))))
+    assert LocalWorker(STEP_COUNT, [1, 3]).run_job(validate, True) == expected
 
 
 def test_snapshot_that_lacks_the_name_is_refused_before_a_step():

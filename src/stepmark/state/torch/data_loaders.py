@@ -15,13 +15,14 @@ from functools import partial
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
-from stepmark.state.codec.generators import get_global_states, set_global_states
+from stepmark.state.codec.generators import GENERATORS, get_global_states, set_global_states
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.variables.declarations import ORDER_SUFFIX, PASS_SUFFIX, PROCESSES_SUFFIX
 from stepmark.state.variables.exemptions import is_exempt_class
 
+_COMPONENT_NAMES = ("sampler", "batch_sampler", "dataset", "collate_fn")
 _MAX_MIXED_ITEMS = 256
 """A larger container holds records, unless its first item is a loader."""
 _resumed_loaders: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -73,7 +74,8 @@ def list_unsaved_names(
     verified_ids = set(map(id, verified))
     for path, loader in loaders.items():
         # Accelerate's wrapper passes its own count of passes to set_epoch.
-        name, sources = path.removesuffix(".base_dataloader"), _list_generators(loader)
+        name = path.removesuffix(".base_dataloader")
+        sources = _list_generators(loader, *GENERATORS.values())
         is_counted = name != path and any(hasattr(c, "set_epoch") for c in _list_components(loader))
         if is_counted or any(i not in graph.references for i in {*map(id, sources)} - verified_ids):
             yield name + ORDER_SUFFIX
@@ -130,18 +132,17 @@ def _create_idle_iterator(loader: Any) -> None:
 def _list_components(loader: Any) -> list[Any]:
     components = {id(loader): loader}
     for component in (pending := [loader]):  # It grows.
-        inner = (getattr(component, name, None) for name in ("sampler", "batch_sampler", "dataset"))
+        inner = (getattr(component, name, None) for name in _COMPONENT_NAMES)
         pending += (components.setdefault(id(c), c) for c in inner if id(c) not in components)
     return pending
 
 
-def _list_generators(loader: Any) -> list[Any]:
+def _list_generators(loader: Any, *other_classes: type) -> list[Any]:
     """They may be objects of the state, which the restore has set."""
     torch = sys.modules["torch"]
-    values = (getattr(component, "generator", None) for component in _list_components(loader))
-    return [
-        v for v in values if isinstance(v, torch.Generator) and v is not torch.default_generator
-    ]
+    classes = (torch.Generator, *other_classes)
+    values = (v for c in _list_components(loader) for v in getattr(c, "__dict__", {}).values())
+    return [v for v in values if issubclass(type(v), classes) and v is not torch.default_generator]
 
 
 def _has_started(loader: Any) -> bool:

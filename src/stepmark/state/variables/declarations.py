@@ -12,9 +12,9 @@ RESET_SUFFIX, HOOKS_SUFFIX, CONTAINERS_SUFFIX = "<reset>", "<hooks>", "<containe
 LAYOUT_SUFFIX, VIEWS_SUFFIX = "<layout>", "<views>"
 ORDER_SUFFIX, PROCESSES_SUFFIX, PASS_SUFFIX = "<order>", "<processes>", "<partial pass>"
 _SUFFIX_ADVICE = {
-    ORDER_SUFFIX: "The data loader before <order> has an unsaved generator or count of passes. Do "
-    "not shuffle it, or pass it a `generator` that is in `state`. List that name only if no result "
-    "depends on its order.",
+    ORDER_SUFFIX: "The data loader before <order>, or its sampler, dataset or collator, has an "
+    "unsaved generator or count of passes. Do not shuffle it, or give them only generators that "
+    "are in `state`. List that name only if no result depends on its order or draws.",
     PROCESSES_SUFFIX: "The data loader before <processes> keeps its processes, whose generators "
     "are not saved. Pass persistent_workers=False, or list that name if its dataset and collator "
     "draw no random numbers.",
