@@ -329,9 +329,9 @@ BUGS = {
         create_directed_scenario(["lose_variable"], options=(*OPTIONS, "--no-trial-restore")),
     ),
     "lower_parity": PlantedBug(
-        "coordinator/checkpoint/placement.py",
-        "Placement(holders, self.parity_count,",
-        "Placement(holders, 1,",
+        "coordinator/checkpoint/candidates.py",
+        "self._tolerance.parity_count,\n            local.node_id",
+        "1,\n            local.node_id",
         "parity_kept",
         create_directed_scenario([]),
     ),

@@ -16,6 +16,7 @@ from tests.simulation.disk_faults import DiskFaults
 from tests.simulation.domain_faults import DOMAIN_SIZES, DomainFaults
 from tests.simulation.event_loop import Disk, Host
 from tests.simulation.late_damage import LateDamage
+from tests.simulation.loss_faults import LossFaults, draw_fleet
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
 from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
 from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
@@ -45,6 +46,8 @@ DOMAIN_SEEDS = range(43_000_000, 44_000_000)
 """These seeds add uneven domains, a copied disk, and the losses that the status allows."""
 NOTICE_SEEDS = range(71_000_000, 72_000_000)
 """With these seeds, many machines get SIGTERM and lose their disks. No other disk is damaged."""
+LOSS_SEEDS = range(83_000_000, 84_000_000)
+"""These seeds run on 12 to 32 machines, and destroy several of them together."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -139,6 +142,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
         cluster = Cluster(draw_notice_settings(settings, rng), seed)
         NoticeFaults(cluster, rng)
         return cluster
+    if seed in LOSS_SEEDS:
+        settings, sizes = draw_fleet(settings, rng)
     cluster = Cluster(settings, seed)
     if seed in DOMAIN_SEEDS:
         domain_faults = DomainFaults(cluster, rng, sizes, FAULT_SECONDS)
@@ -154,6 +159,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
         LateDamage(cluster, rng, FAULT_SECONDS, faults.stop_job)
     if seed in BAD_MACHINE_SEEDS:
         MachineFaults(cluster, rng)
+    if seed in LOSS_SEEDS:
+        LossFaults(cluster, rng, sizes, FAULT_SECONDS, faults.has_old_image)
     if seed in DISK_FAULT_SEEDS:
         DiskFaults(cluster, rng, FAULT_SECONDS)
     return cluster

@@ -30,6 +30,7 @@ from tests.simulation.random_faults import (
     FIRST_TWO_LEVEL_SEED,
     GATED_SEEDS,
     LATE_DAMAGE_SEEDS,
+    LOSS_SEEDS,
     MOVING_SEEDS,
     NOTICE_SEEDS,
     SHARING_SEEDS,
@@ -190,6 +191,13 @@ def test_job_commits_no_damage_that_follows_a_snapshot_under_random_faults():
     assert {result.seed: result.error for result in results if result.error} == {}
     names = {event.name for result in results for event in result.events}
     assert {"buffer_corrupted", "read_fragments_damaged", "stop_in_long_step"} <= names
+
+
+def test_job_survives_simultaneous_losses_under_random_faults():
+    results = [run_seed(seed) for seed in LOSS_SEEDS[: SEEDS_PER_TEST // 4]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    losses = [e.fields["loss_count"] for r in results for e in r.events if e.name == "machine_lost"]
+    assert losses.count(3) >= len(results) // 2
 
 
 def test_job_with_gated_uploads_keeps_every_promise_under_random_faults():

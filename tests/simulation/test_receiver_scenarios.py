@@ -11,7 +11,7 @@ from tests.simulation.test_speed_scenarios import (
     start_job,
 )
 
-OWN_FRAGMENT_COUNT, EVEN_FRAGMENT_COUNT = 1, 3
+AVOIDED_FRAGMENT_COUNT, EVEN_FRAGMENT_COUNT = 0, 4
 
 
 def start_job_with_slow_host(**options):
@@ -19,7 +19,7 @@ def start_job_with_slow_host(**options):
     cluster = start_job(colocated=True, options={"data_fragments": 1, **options}, **counts)
     host = slow_down_rank(cluster, 5, 2.0)
     cluster.run_until_step(40)
-    assert count_fragments(cluster, [host]) == [OWN_FRAGMENT_COUNT]
+    assert count_fragments(cluster, [host]) == [AVOIDED_FRAGMENT_COUNT]
     return cluster, host
 
 
@@ -29,7 +29,7 @@ def test_first_upload_of_a_generation_avoids_the_slow_machine():
     run_until_restart(cluster)
     assert cluster.checker.newest.checkpoints[-1].step == 40
     cluster.run_until_step(60)
-    assert count_fragments(cluster, [host]) == [OWN_FRAGMENT_COUNT]
+    assert count_fragments(cluster, [host]) == [AVOIDED_FRAGMENT_COUNT]
 
 
 def test_commit_at_a_recovery_uses_every_machine():

@@ -202,7 +202,7 @@ def test_drain_of_the_target_sends_the_rank_to_another_spare():
 
 def start_colocated_job():
     counts = {"workers": 12, "spares": 4, "storage_nodes": 16}
-    return start_job(colocated=True, options={"data_fragments": 1}, **counts)
+    return start_job(colocated=True, options={"data_fragments": 1, "parity_fragments": 2}, **counts)
 
 
 def count_fragments(cluster, hosts):

@@ -4,10 +4,12 @@
 - Each voter set that is in force, or is being prepared, keeps a majority of its disks.
 - At most one disk is an old image that no leader has confirmed yet, and meanwhile each voter set
   keeps the larger quorum of unconfirmed nodes, or has witnesses and keeps all of them.
+- Any 3 of 12 machines, 4 of 32 or 8 of 128 are lost, counting each loss until it is repaired.
 """
 
 from collections.abc import Collection
 
+from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.record import FragmentId
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
@@ -37,20 +39,44 @@ def can_lose_fragments(cluster: Cluster, disk: Disk, fragments: Collection[Fragm
     return True
 
 
-def keeps_quorum(cluster: Cluster, lost: Disk | None, has_old_image: bool) -> bool:
+def _list_electorates(cluster: Cluster) -> list[Electorate]:
+    """Return those that are in force, or are being prepared."""
     checker = cluster.checker
-    if checker.newest is None:
-        return False
-    remaining = {node_id for node_id, disk in _index_disks(cluster).items() if disk is not lost}
     records = [r for version, r in checker.synced.items() if version >= checker.newest.version]
     machines = [node.machine for node in cluster.list_nodes("coordinator")]
     records += filter(None, (machine.proposer.pending for machine in machines))
     electorates = [electorate for record in records for electorate in record.list_electorates()]
     electorates += filter(None, (m.membership.candidates for m in machines if m.leader))
-    for voters, witnesses in electorates:
+    return electorates
+
+
+def keeps_quorum(cluster: Cluster, lost: Disk | None, has_old_image: bool) -> bool:
+    checker = cluster.checker
+    if checker.newest is None:
+        return False
+    remaining = {node_id for node_id, disk in _index_disks(cluster).items() if disk is not lost}
+    for voters, witnesses in _list_electorates(cluster):
         majority = len(voters) // 2 + 1
         is_witnessed = witnesses and remaining.issuperset(witnesses)
         required = len(voters) - majority + 2 if has_old_image and not is_witnessed else majority
         if len(remaining.intersection(voters)) < required:
             return False
     return True
+
+
+def get_promised_loss_count(machine_count: int) -> int:
+    """Return how many machines a fleet of 12 or more may lose with the default options."""
+    return 8 if machine_count >= 128 else 4 if machine_count >= 32 else 3
+
+
+def count_unrepaired_losses(cluster: Cluster, machine_count: int) -> int:
+    """Return the most fragments that one object lacks, or the most votes that the fleet lacks."""
+    checker, disks = cluster.checker, _index_disks(cluster)
+    counts = [
+        sum(n not in disks or not disks[n].is_intact(f) for f, n in stored.list_fragments())
+        for key, stored in checker.stored.items()
+        if key in checker.live_objects or not checker.newest.is_attempt_resolved(*key[:2])
+    ]
+    for voters, _ in _list_electorates(cluster):
+        counts.append(max(machine_count, len(voters)) - len(disks.keys() & voters))
+    return max(counts)

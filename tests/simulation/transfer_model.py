@@ -167,7 +167,7 @@ class Transfers:
             self._slow_blocks[digest] = part[:SLOW_BLOCK_BYTES]
         if output:
             stored = yield from self._store_object(
-                "upload", output, key._replace(kind="output"), placement
+                "upload", output, key._replace(kind="output"), action.output_placement or placement
             )
             segment = OutputSegment(snapshot.output_offset, len(output), stored)
         return PreparedPart(
@@ -199,7 +199,7 @@ class Transfers:
     ) -> Iterator[float]:
         """Redirect the fragments of failed nodes, and narrow the code when no node is spare."""
         nodes, parity_count = list(placement.candidates), placement.parity_count
-        maximum = self._cluster.config.data_fragments
+        maximum = placement.max_data_count
         while (data_count := min(len(nodes) - parity_count, maximum)) >= 1:
             chosen = nodes[: data_count + parity_count]
             unsent = list(range(len(chosen)))

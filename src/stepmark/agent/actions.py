@@ -50,6 +50,8 @@ class StartUpload:
     placement: Placement
     delta_base: StoredObject | None
     sharing: SharingPlan | None = None
+    output_placement: Placement | None = None
+    """Replaces placement for the output, which outlasts the speeds that placement may follow."""
 
 
 @dataclass(frozen=True)

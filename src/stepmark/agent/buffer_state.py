@@ -159,6 +159,7 @@ class BufferState:
             paced or directive.placement,
             directive.delta_base,
             sharing,
+            directive.placement,
         )
         return [self.running_upload]
 

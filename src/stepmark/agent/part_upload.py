@@ -114,4 +114,7 @@ class PartUpload:
         return Share(view.size, digest, self._upload_object(view, key, digest))
 
     def _upload_object(self, view: BlockView, key: ObjectKey, digest: bytes) -> StoredObject:
-        return self.uploader.upload_object(view, key, digest, self.action.placement, self.transfer)
+        placement = self.action.placement
+        if key.kind == "output":
+            placement = self.action.output_placement or placement
+        return self.uploader.upload_object(view, key, digest, placement, self.transfer)

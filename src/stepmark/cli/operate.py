@@ -21,6 +21,7 @@ from stepmark.protocol.drains import find_shortages
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.record_size import can_retain
+from stepmark.quorum.tolerance import Tolerance
 from stepmark.reader.job import Job
 from stepmark.reader.verify import check_checkpoint_readable
 
@@ -195,7 +196,8 @@ def _describe_shortage(status: JobStatus, machine: str) -> str | None:
         for node in status.nodes
         if not (node.machine in departing or node.disk_error or node.name in status.refused_spares)
     ]
-    shortages = find_shortages(remaining, status.workers, status.parity_count, MINIMUM_VOTERS)
+    tolerance = Tolerance(status.parity_count, status.fragments_per_domain)
+    shortages = find_shortages(remaining, status.workers, tolerance, MINIMUM_VOTERS)
     for node in status.nodes:
         if node.machine == machine and (shortage := shortages.get(node.role)):
             return f"without {machine}, {shortage}"

@@ -14,7 +14,7 @@ from stepmark.cli.help_panels import ARCHIVE, CLUSTER, FAILURES, RESUME, SECURIT
 from stepmark.errors import UsageError
 from stepmark.parts.archive import open_archive
 from stepmark.parts.external_directory import check_destination_url
-from stepmark.protocol.config import JobConfig
+from stepmark.protocol.config import MAX_DATA_FRAGMENTS, MAX_PARITY_FRAGMENTS, JobConfig
 from stepmark.quorum.launch_options import MAX_KEEP_COUNT, MIN_KEEP_COUNT
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job
@@ -206,11 +206,24 @@ def create_job_config(
         float, create_positive_option("M in the automatic interval sqrt(2CM).", TUNING)
     ] = DEFAULTS.seconds_between_failures,
     data_fragments: Annotated[
-        int,
+        int | None,
         Option(
-            min=1, max=24, help="Widest Reed-Solomon code; 1 replicates.", rich_help_panel=TUNING
+            min=1,
+            max=MAX_DATA_FRAGMENTS,
+            help="Widest Reed-Solomon code; 1 replicates. Default: 8 to 32, by the parity.",
+            rich_help_panel=TUNING,
         ),
-    ] = DEFAULTS.data_fragments,
+    ] = None,
+    parity_fragments: Annotated[
+        int | None,
+        Option(
+            min=0,
+            max=MAX_PARITY_FRAGMENTS,
+            help="Machines that may be lost at once. Default: as before, or 0, which chooses "
+            "1 to 8 by the number of machines.",
+            rich_help_panel=FAILURES,
+        ),
+    ] = None,
     upload_mb_per_second: Annotated[
         float | None, create_positive_option("Upload rate. Default: from measured cost.", TUNING)
     ] = None,
@@ -255,6 +268,7 @@ def create_job_config(
         trial_restore_seconds=trial_restore_seconds if trial_restore else None,
         continue_after=continue_after,
         data_fragments=data_fragments,
+        parity_fragments=parity_fragments,
         upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,
         background_copy=background_copy,
         scrub_seconds=scrub_seconds,

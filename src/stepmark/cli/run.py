@@ -79,6 +79,11 @@ def run_local_job(
     \b
     stepmark run train.py:train --workers 4 --dir runs/a -- --learning-rate 0.1
     """
+    if storage_nodes < (required_count := 2 * (job.parity_fragments or 0) + 1):
+        raise UsageError(
+            f"--parity-fragments {job.parity_fragments} needs --storage-nodes {required_count} or "
+            f"more, so that a majority remains; got {storage_nodes}"
+        )
     job = replace(
         job, target=target, args=tuple(args or ()), workers=workers, storage_nodes=storage_nodes
     )

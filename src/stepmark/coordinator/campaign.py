@@ -4,7 +4,7 @@ import random
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.checkpoint.placement import choose_parity_count, count_domains
+from stepmark.coordinator.checkpoint.placement import count_domains
 from stepmark.coordinator.copied_disks import CopiedDisks
 from stepmark.coordinator.live_timeline import import_timeline
 from stepmark.coordinator.registry import Registry
@@ -15,6 +15,7 @@ from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_wiped_members
+from stepmark.quorum.tolerance import choose_parity_count
 
 BARE_MAJORITY_ADVICE = (
     "if no disk was restored from an older copy, rerun with --accept-bare-majority"
@@ -269,7 +270,7 @@ class Campaign:
             world_size=self._config.workers,
             voters=tuple(sorted(nodes)),
             node_names={node: report.info.name for node, report in nodes.items()},
-            parity_count=choose_parity_count(nodes.values()),
+            parity_count=choose_parity_count(r.info.failure_domain for r in nodes.values()),
         )
         if (archived := self._archived) is None:
             return record

@@ -214,7 +214,7 @@ def _build_directive(
     elif rewrite:
         placement = storage.get_paced_placement(machine, rewrite.key.rank, record.world_size)
         placement = placement or storage.get_placement(
-            machine, rewrite.key.rank / record.world_size
+            machine, rewrite.key.rank / record.world_size, is_even=True
         )
     is_spare = inputs.assignments and not assignment
     return AgentDirective(

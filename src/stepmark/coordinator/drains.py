@@ -21,6 +21,7 @@ from stepmark.protocol.control import JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Drain, has_majority, has_quorum
+from stepmark.quorum.tolerance import get_tolerance
 
 MAX_RECORDED_DRAINS = 1000
 NOTICE_SPREAD_HEARTBEATS = 2
@@ -190,7 +191,7 @@ class Drains:
             for role, info in self._registry.list_expected_nodes()
             if _get_launcher(info) not in launchers
         ]
-        return "storage" not in find_shortages(remaining, 0, record.parity_count, 0)
+        return "storage" not in find_shortages(remaining, 0, get_tolerance(record), 0)
 
     def _list_idle_drains(
         self, record: ControlRecord, storage: StorageMap, busy_agents: Collection[int]
@@ -294,7 +295,7 @@ class Drains:
         requested = {drain.launcher for drain in pending if not drain.is_forced}
         storage_launchers = (_get_launcher(report.info) for report in registry.storage.values())
         storage_nodes = 0 if requested.isdisjoint(storage_launchers) else MINIMUM_VOTERS
-        return not find_shortages(remaining, workers, record.parity_count, storage_nodes)
+        return not find_shortages(remaining, workers, get_tolerance(record), storage_nodes)
 
     def _has_vote(self, record: ControlRecord, drain: Drain) -> bool:
         node_ids = self._list_node_ids(record, drain)

@@ -1,17 +1,19 @@
 """Admits live nodes as voters or witnesses and removes dead ones, through a joint membership."""
 
 from collections.abc import Mapping
+from itertools import chain
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.checkpoint.placement import choose_parity_count
+from stepmark.coordinator.checkpoint.holder_groups import update_holder_groups
 from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.voters import VoterSelection, are_witnesses_useful, choose_witnesses
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.identities import find_successors
 from stepmark.quorum.proposer import LiveNodes
-from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority
+from stepmark.quorum.record import NO_VERSION, ControlRecord, Location, has_majority
+from stepmark.quorum.tolerance import update_parity_count
 
 
 class Membership:
@@ -66,9 +68,8 @@ class Membership:
                 next_witnesses=(),
             )
         eligible = self._list_eligible_nodes(record, nodes, drains)
-        parity_count = choose_parity_count(r for r in eligible.values() if not r.is_witness)
-        if parity_count > record.parity_count and not is_ending:
-            record = replace(record, parity_count=parity_count)
+        if not is_ending:
+            record = self._update_coding(record, nodes, eligible, drains)
         previous = self.candidates
         self.candidates = self._choose_members(record, nodes, eligible, drains, is_ending)
         if self.candidates is None:
@@ -87,6 +88,29 @@ class Membership:
         }
         are_new_members_live = joint.get_members() - record.get_members() <= votes.keys()
         return joint if are_new_members_live and self.candidates.has_quorum(votes) else record
+
+    def _update_coding(
+        self, record: ControlRecord, nodes: LiveNodes, eligible: LiveNodes, drains: DrainPlan
+    ) -> ControlRecord:
+        """Update the parity count and the holder groups. A restarting node keeps its group."""
+
+        def get_location(node: int) -> Location:
+            if report := nodes.get(node):
+                return Location(report.info.machine, report.info.failure_domain)
+            return record.get_location(node)
+
+        def keeps_group(node: int) -> bool:
+            if (report := nodes.get(node)) and report.disk_is_healthy:
+                return report.info.process_id not in drains.process_ids
+            return node in self._recently_unavailable
+
+        domains = {n: r.info.failure_domain for n, r in eligible.items() if not r.is_witness}
+        parity_count = update_parity_count(record, domains.values())
+        node_ids = domains.keys() | filter(keeps_group, chain(*record.holder_groups))
+        groups = update_holder_groups(record.holder_groups, node_ids, get_location, parity_count)
+        if (parity_count, groups) == (record.parity_count, record.holder_groups):
+            return record
+        return replace(record, parity_count=parity_count, holder_groups=groups)
 
     def _list_eligible_nodes(
         self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan

@@ -51,6 +51,7 @@ def add_leader_status(
         snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
         redundancy=_compute_redundancy(context, leader),
         parity_count=leader.record.parity_count,
+        fragments_per_domain=leader.storage.tolerance.fragments_per_domain,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         refused_spares=_describe_refused_spares(context, leader),
         is_evacuating=leader.rewrites.is_evacuating and status.has_quorum,
@@ -168,10 +169,7 @@ def _get_state(
     is_leaving = plan.must_stop or not all(drain.is_complete for drain in plan.drains)
     is_blocked = group.is_waiting_for_commit()
     if not storage.can_store():
-        return "waiting" if is_leaving or is_blocked else "running", (
-            f"checkpoints need {storage.parity_count + 1} failure domains, "
-            f"and {storage.domain_count} are up; a domain is one host, or one --failure-domain"
-        )
+        return "waiting" if is_leaving or is_blocked else "running", storage.describe_shortage()
     if (is_leaving or is_blocked) and group.checkpoints.is_failing(is_leaving):
         return "waiting", group.checkpoints.last_error
     if ranks := group.list_lagging_ranks():
@@ -189,7 +187,7 @@ def _list_ended_launch_ids(context: CoordinatorContext, leader: Leader) -> tuple
 
 def _describe_shrunken_voters(record: ControlRecord) -> str:
     """Machines that left one by one may look like a part of the stopped job."""
-    if record.finished or len(record.voters) > 2 * record.parity_count:
+    if record.finished or len(record.voters) > 2 * min(2, record.parity_count):
         return ""
     names = join_names(record.node_names[voter] for voter in record.voters)
     return f"only {names} still vote, so the job survives the loss of just one of them"

@@ -1,16 +1,20 @@
 """Keeps a generation's StorageMap current, and rebuilds it only when its inputs change."""
 
-from stepmark.coordinator.checkpoint.placement import SpareStorage, StorageMap
+from stepmark.coordinator.checkpoint.candidates import SpareStorage
+from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.scheduling.spares import plan_spare_storage
 from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.tolerance import Tolerance, get_tolerance
 
 
 class StorageView:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._map = StorageMap({}, (), 1, 1)
+        self._record: ControlRecord | None = None
+        self._tolerance = Tolerance(1)
         self._map_inputs: tuple[object, ...] = ()
         self._spare_storage: SpareStorage | None = None
         self._spare_inputs: tuple[object, ...] = ()
@@ -25,9 +29,12 @@ class StorageView:
         weights = self._context.measurements.receiver_weights
         spares = self._get_spare_storage(record, group) if group and group.is_running else None
         abort_count = self._count_aborts_since_commit(record)
+        if record is not self._record:
+            self._record, self._tolerance = record, get_tolerance(record)
         inputs = (
             registry.storage_revision,
-            record.parity_count,
+            self._tolerance,
+            record.holder_groups,
             draining,
             slow_machines,
             spares,
@@ -51,6 +58,8 @@ class StorageView:
                 spares,
                 weights,
                 abort_count,
+                self._tolerance.fragments_per_domain,
+                record.holder_groups,
             )
         return self._map
 

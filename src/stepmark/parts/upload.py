@@ -50,11 +50,8 @@ class Uploader:
         parity_count = placement.parity_count
         nodes = self._select_nodes(placement)
         failed_streams: list[Stream] = []
-        while (
-            data_count := choose_data_count(
-                view.size, len(nodes), parity_count, self._config.data_fragments
-            )
-        ) >= 1:
+        maximum = placement.max_data_count
+        while (data_count := choose_data_count(view.size, len(nodes), parity_count, maximum)) >= 1:
             code = ErasureCode(view, data_count, parity_count)
             stored = StoredObject(key, view.size, digest, data_count, holders=())
             if holders := self._place_fragments(
@@ -193,11 +190,11 @@ class Uploader:
 
 
 def _replace_candidates(placement: Placement, excluded_ids: set[int]) -> list[Holder]:
-    """Return each domain's first node that is not in excluded_ids, if it has one."""
+    """Return each candidate, or else its first unused alternate, that is not in excluded_ids."""
     nodes: list[Holder] = []
     for candidate in placement.candidates:
         domain = (candidate, *placement.alternates.get(candidate.node_id, ()))
-        nodes += [node for node in domain if node.node_id not in excluded_ids][:1]
+        nodes += [n for n in domain if n.node_id not in excluded_ids and n not in nodes][:1]
     return nodes
 
 

@@ -44,7 +44,7 @@ class Holder(Struct, frozen=True, array_like=True):
 
 
 class Placement(Struct, frozen=True, array_like=True):
-    """Live storage nodes in distinct failure domains, in order of preference."""
+    """Live storage nodes, in order of preference. Any of them may hold an object together."""
 
     candidates: tuple[Holder, ...]
     parity_count: int
@@ -53,6 +53,7 @@ class Placement(Struct, frozen=True, array_like=True):
     """The highest rate of each rank that overloads no candidate."""
     alternates: dict[int, tuple[Holder, ...]] = {}
     """By a candidate's node_id, other nodes of its domain. They are used if too few accept."""
+    max_data_count: int = 8
 
 
 class Assignment(Struct, frozen=True, array_like=True):

@@ -16,6 +16,7 @@ Role = Literal["storage", "coordinator", "agent"]
 EVENT_LOG_NAME = "events.jsonl"
 MINIMUM_VOTERS = 3
 MAX_COORDINATORS = 9
+MAX_DATA_FRAGMENTS, MAX_PARITY_FRAGMENTS = 32, 8
 ABSENCE_TIMEOUTS = 3
 """A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
 SPEED_SAMPLE_SECONDS = 1.5
@@ -74,8 +75,12 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     replay_check: bool = True
     trial_restore_seconds: float | None = 60.0
     continue_after: int | None = None
-    data_fragments: int = 8
-    """1 replicates, which needs no decoding but nearly doubles C; see journal/coding.md."""
+    data_fragments: int | None = None
+    """None follows the parity. 1 replicates, which needs no decoding but nearly doubles C; see
+    journal/coding.md.
+    """
+    parity_fragments: int | None = None
+    """None keeps the value of the job's last launch, and 0 follows the number of storage nodes."""
     upload_bytes_per_second: float | None = None
     """None derives it from the measured cost; see journal/upload-pacing.md."""
     background_copy: bool = True

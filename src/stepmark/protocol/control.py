@@ -128,6 +128,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     snapshot_interval_seconds: float | None = None
     redundancy: int | None = None
     parity_count: int = 1
+    fragments_per_domain: int = 1
     storage_nodes_per_disk: int | None = None
     waiting_for_ranks: tuple[int, ...] = ()
     failure_count: int = 0

@@ -26,6 +26,7 @@ _COMPARED_OPTIONS = {
     "archive_destination": "--archive",
     "archive_seconds": "--archive-seconds",
     "archive_timeout": "--archive-timeout",
+    "parity_fragments": "--parity-fragments",
 }
 
 
@@ -59,23 +60,25 @@ def extract_options(config: JobConfig) -> LaunchOptions:
 
 
 def inherit_options(options: LaunchOptions, base: LaunchOptions) -> LaunchOptions:
-    """Take from base the omitted options that decide which checkpoints are retained."""
-    milestone_steps = options.milestone_steps
+    """Take from base the omitted options that decide what is retained, and how safely."""
+    milestone_steps, parity_count = options.milestone_steps, options.parity_fragments
     return replace(
         options,
         keep_checkpoints=options.keep_checkpoints or base.keep_checkpoints,
         milestone_steps=(base.milestone_steps or 0) if milestone_steps is None else milestone_steps,
+        parity_fragments=base.parity_fragments if parity_count is None else parity_count or None,
     )
 
 
 def apply_options(config: JobConfig, options: LaunchOptions) -> JobConfig:
     """Return config with the launch's options, and an equal one if they have the same effect.
 
-    Retention reads keep_checkpoints from the record, so that field stays.
+    keep_checkpoints and parity_fragments are read from the record, so those fields stay.
     """
     has_milestones = options.milestone_steps or config.milestone_steps
     unchanged = {
         "keep_checkpoints": config.keep_checkpoints,
+        "parity_fragments": config.parity_fragments,
         "milestone_steps": options.milestone_steps if has_milestones else config.milestone_steps,
     }
     return replace(config, **asdict(options) | unchanged)

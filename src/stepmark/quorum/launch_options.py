@@ -8,8 +8,8 @@ MIN_KEEP_COUNT, MAX_KEEP_COUNT = 2, 100
 class LaunchOptions(Struct, frozen=True, array_like=True):
     """The fields of JobConfig that affect lockstep, retention and the archive.
 
-    In an agent's report, None in keep_checkpoints or milestone_steps means that the option is
-    omitted. The record has the value that the launch has inherited instead.
+    In an agent's report, None in keep_checkpoints, milestone_steps or parity_fragments means that
+    the option is omitted. The record has the value that the launch has inherited instead.
     """
 
     workers: int = 0
@@ -23,3 +23,4 @@ class LaunchOptions(Struct, frozen=True, array_like=True):
     continue_after: int | None = None
     accept_lost_output: bool = False
     accept_global_local_rank: bool = False
+    parity_fragments: int | None = None

@@ -29,7 +29,7 @@ def run_import(agent_count, failing_count, world_size, is_damage=True):
         1, Version(1, 1), world_size, (1,), outputs={0: (OutputSegment(0, 1, STORED),)}
     )
     storage, attempts = StorageMap({}, (), 1, 1), iter(range(1000))
-    storage.domain_count = 3
+    storage.can_store = lambda: True
     rewrites = Rewrites(context, 1, lambda: next(attempts))
     rewrites.plan_tasks(record, storage, ())
     for now in range(200):

@@ -35,12 +35,12 @@ def test_machines_receive_in_proportion_to_their_spare_idle_time(machine_count):
     weights = compute_receiver_weights(idle_seconds | {"m7": 0.0})
     storage, counts = create_storage(idle_seconds, weights), Counter()
     for machine in idle_seconds:
-        own, *others = storage.get_placement(machine, 0.0).candidates[:10]
-        assert (own.name, len({own, *others})) == (machine, 10)
-        counts.update(holder.name for holder in others)
+        names = {holder.name for holder in storage.get_placement(machine, 0.0).candidates[:10]}
+        assert len(names - {machine}) == 10
+        counts.update(names)
     assert "m7" not in counts
     for machine in idle_seconds:
-        expected = 9 * machine_count * weights.get(machine, 0) / sum(weights.values())
+        expected = 10 * machine_count * weights.get(machine, 0) / sum(weights.values())
         assert counts[machine] == pytest.approx(expected, abs=3)
 
 

@@ -79,8 +79,11 @@ def test_slow_machines_receive_nothing_and_redundancy_is_unchanged(count, has_ra
         candidates = storage.get_placement(name, 0).candidates
         domains = {(holder.node_id - 1) % domain_count for holder in candidates}
         assert len(domains) == len(candidates) == min(12, domain_count)
-        assert candidates[0].name == name
-        received.update(holder.name for holder in candidates[1:10])
-    if not has_racks and count - len(slow_machines) >= 10:
+        if count <= 10:
+            assert candidates[0].name == name
+        elif not has_racks:
+            assert name not in [holder.name for holder in candidates[:10]]
+        received.update(holder.name for holder in candidates[:10])
+    if not has_racks and count - len(slow_machines) > 10:
         assert slow_machines.isdisjoint(received)
-        assert max(received.values()) <= 9 * count / (count - len(slow_machines)) + 3
+        assert max(received.values()) <= 10 * count / (count - len(slow_machines)) + 3

@@ -94,6 +94,6 @@ def test_spare_takes_as_much_of_a_gated_upload_as_the_fastest_rank():
     storage = StorageView(context).get_map(record, group, set())
     assert storage.get_paced_placement("m0", 0, RANK_COUNT) is None
     placements = [storage.get_placement(f"m{rank}", 0.0) for rank in range(RANK_COUNT)]
-    counts = Counter(holder.node_id for p in placements for holder in p.candidates[1:10])
+    counts = Counter(holder.node_id for p in placements for holder in p.candidates[:10])
     assert counts[RANK_COUNT] == pytest.approx(counts[1], abs=2)
     assert RANK_COUNT + 9 not in counts

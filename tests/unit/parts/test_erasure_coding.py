@@ -20,12 +20,14 @@ def encode_parity_fragments(code, range_bytes=2 * CHUNK_BYTES):
     return fragments
 
 
-def check_erasure_patterns(size, data_count, parity_count):
+def check_erasure_patterns(size, data_count, parity_count, patterns=None):
     data = random.Random(size).randbytes(size)
     code = ErasureCode(BlockView(memoryview(data)), data_count, parity_count)
     parity = dict(enumerate(map(memoryview, encode_parity_fragments(code)), data_count))
     assert sum(map(code.get_fragment_size, range(data_count))) == size
-    for erased in itertools.combinations(range(data_count + parity_count), parity_count):
+    for erased in patterns or itertools.combinations(
+        range(data_count + parity_count), parity_count
+    ):
         missing = [number for number in erased if number < data_count]
         if not missing:
             continue
@@ -43,6 +45,23 @@ def check_erasure_patterns(size, data_count, parity_count):
 def test_every_width_survives_every_erasure_pattern(parity_count):
     for data_count in range(2, 25):
         check_erasure_patterns(data_count * CHUNK_BYTES - 1, data_count, parity_count)
+
+
+@pytest.mark.parametrize("parity_count", range(3, 9))
+def test_wide_codes_survive_random_and_consecutive_erasures(parity_count):
+    rng = random.Random(parity_count)
+    for data_count in range(2, 33):
+        numbers = range(data_count + parity_count)
+        patterns = [sorted(rng.sample(numbers, parity_count)) for _ in range(8)]
+        patterns += (numbers[start : start + parity_count] for start in range(data_count))
+        check_erasure_patterns(data_count * CHUNK_BYTES - 1, data_count, parity_count, patterns)
+
+
+@pytest.mark.parametrize(
+    ("size", "expected"), [(100, 1), (1 << 20, 4), (8 << 20, 8), (20 << 20, 20), (1 << 30, 32)]
+)
+def test_small_objects_have_few_fragments(size, expected):
+    assert choose_data_count(size, 42, 8, 32) == expected
 
 
 @pytest.mark.parametrize("data_count", [2, 3, 5])

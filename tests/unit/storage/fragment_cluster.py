@@ -83,7 +83,7 @@ class FragmentCluster:
             view,
             ObjectKey(generation, next(self._attempts), 0, "part"),
             compute_digest(view),
-            Placement(tuple(holders), parity_count),
+            Placement(tuple(holders), parity_count, max_data_count=settings["data_fragments"]),
             transfer or Transfer(JOB_ID),
         )
 

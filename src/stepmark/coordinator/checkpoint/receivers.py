@@ -32,6 +32,26 @@ def compute_receiver_weights(idle_seconds: Mapping[str, float]) -> dict[str, flo
     return {machine: min(limit, weight) for machine, weight in weights.items()}
 
 
+def divide_by_weight(
+    groups: Sequence[list[StorageReport]], weights: Mapping[str, float], set_size: int
+) -> tuple[list[list[StorageReport]], list[float]]:
+    """Return disjoint sets of nodes with similar weights, and the total weight of each set.
+
+    Every holder of an object receives the same bytes, so a wide code can weight only whole sets.
+    Each set comes from two of the groups, which keeps its nodes apart.
+    """
+
+    def get_weight(report: StorageReport) -> float:
+        return weights.get(report.info.machine, 0.0)
+
+    sets: list[list[StorageReport]] = []
+    for index in range(0, len(groups), 2):
+        nodes = sorted(itertools.chain(*groups[index : index + 2]), key=get_weight, reverse=True)
+        starts = range(0, max(1, len(nodes) - set_size + 1), set_size)
+        sets += (nodes[start : start + set_size] for start in starts if get_weight(nodes[start]))
+    return sets, [sum(map(get_weight, nodes)) for nodes in sets]
+
+
 class WeightedRing:
     """Each node has an arc of the ring in proportion to its machine's weight."""
 

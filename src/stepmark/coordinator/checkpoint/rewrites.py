@@ -108,10 +108,8 @@ class Rewrites:
 
         def needs_repair(stored: StoredObject) -> bool:
             """A drain also waits for objects with more than parity_count parity fragments."""
-            return storage.has_unusable_holder(stored, recently_absent) or (
-                redundancies[stored.key] < storage.parity_count
-                and storage.get_redundancy(stored, recently_absent) < storage.parity_count
-            )
+            is_redundant = storage.has_full_redundancy(stored, recently_absent)
+            return not is_redundant or storage.has_unusable_holder(stored, recently_absent)
 
         damaged = [
             stored

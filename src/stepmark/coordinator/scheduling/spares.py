@@ -2,12 +2,13 @@
 
 from collections.abc import Collection
 
-from stepmark.coordinator.checkpoint.placement import SpareStorage
+from stepmark.coordinator.checkpoint.candidates import SpareStorage
 from stepmark.coordinator.checkpoint.retention import count_stored_bytes
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.scheduling.speeds import estimate_slowness
 from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.tolerance import get_default_data_count
 
 LARGE_JOB_RANKS = 64
 DISK_FRACTION = 0.8
@@ -51,7 +52,8 @@ def plan_spare_storage(
     config, nodes = context.config, context.registry.storage
     size = max((count_stored_bytes(c.list_objects()) for c in record.checkpoints), default=0)
     rank_machines = {report.info.machine for report in group.reports}
-    width = config.data_fragments + record.parity_count
+    data_count = config.data_fragments or get_default_data_count(record.parity_count)
+    width = data_count + record.parity_count
     is_colocated = any(report.info.machine in rank_machines for report in nodes.values())
     if not size or not is_colocated or len(nodes) <= width:
         return None
@@ -78,4 +80,6 @@ def plan_spare_storage(
     _, share = max((count * share, share) for count, share in enumerate(ordered, 1))
     chosen = frozenset(node for node in shares if shares[node] >= share)
     share = min(share, (width - 1) / width / len(chosen))
+    # A node holds at most one fragment of each object of its holder group.
+    share = min(share, 1 / width / max(1, len(record.holder_groups)))
     return SpareStorage(chosen, share * width, RECEIVE_BYTES_PER_SECOND / share / record.world_size)

@@ -1,0 +1,88 @@
+"""The tolerance of a fleet, and the sets of holders that its objects get."""
+
+from collections import Counter
+from itertools import chain
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from journal.experiments.holder_sets import Fleet, Variant
+from stepmark.coordinator.checkpoint.holder_groups import update_holder_groups
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.voters import VoterSelection
+from stepmark.parts.upload import _replace_candidates
+from stepmark.quorum.messages import NodeInfo, StorageReport
+from stepmark.quorum.record import NO_VERSION, ControlRecord, Location
+from stepmark.quorum.tolerance import choose_parity_count, get_tolerance
+
+
+@pytest.mark.parametrize("machine_count", [537, 1000])
+def test_large_loss_seldom_destroys_an_object_after_weighting_and_repairs(machine_count):
+    fleet = Fleet(machine_count, Variant(), seed=0)
+    fleet.run_history(round_count=7)
+    random_risk, neighbour_risk = fleet.estimate_risks(draw_count=20_000)
+    assert random_risk <= 0.005
+    assert neighbour_risk == 0
+    size_ratio, excess_share = fleet.measure_weighted_upload()
+    assert size_ratio < 1.34
+    assert excess_share < 0.15
+
+
+def test_simulation_shows_the_risk_of_a_single_ring():
+    fleet = Fleet(537, Variant(has_groups=False, pin_count=0), seed=0)
+    fleet.run_history(round_count=2)
+    random_risk, neighbour_risk = fleet.estimate_risks(draw_count=10_000)
+    assert random_risk > 0.005
+    assert neighbour_risk > 0.9
+
+
+@settings(max_examples=60, derandomize=True, deadline=None)
+@given(st.lists(st.integers(0, 300), min_size=1, max_size=5), st.randoms(use_true_random=False))
+def test_groups_divide_the_nodes_whatever_joins_and_leaves(node_counts, rng):
+    def get_location(node):
+        return Location(f"host{node}", f"host{node}")
+
+    groups = ()
+    for count in node_counts:
+        node_ids = set(range(start := rng.randrange(100), start + count))
+        groups = update_holder_groups(groups, node_ids, get_location, 8)
+        assert groups or count < 80
+        assert sorted(chain(*groups)) == (sorted(node_ids) if groups else [])
+        assert all(len(group) >= 32 for group in groups)
+        assert update_holder_groups(groups, node_ids, get_location, 8) == groups
+
+
+@settings(max_examples=150, derandomize=True, deadline=None)
+@given(st.lists(st.integers(1, 40), min_size=2, max_size=12), st.booleans(), st.data())
+def test_every_choice_of_an_upload_survives_the_loss_of_its_domains(sizes, is_gated, data):
+    domains = dict(enumerate((f"rack{i}" for i, n in enumerate(sizes) for _ in range(n)), 1))
+    locations = {node: Location(f"host{node}", domain) for node, domain in domains.items()}
+    voters = VoterSelection(set(domains), domains, set(domains)).choose_voters()
+    parity_count = choose_parity_count(domains.values())
+    assert 2 * parity_count < len(voters) or len(voters) == 2
+    record = ControlRecord(
+        1, NO_VERSION, 1, tuple(voters), parity_count=parity_count, node_locations=locations
+    )
+    nodes = {}
+    for node, (host, domain) in locations.items():
+        info = NodeInfo(node, 1, host, host, domain, (host, 1))
+        nodes[node] = StorageReport(info, 1, node, 1, True, 1, 1, NO_VERSION, 0, False)
+    storage = StorageMap(
+        nodes,
+        (),
+        parity_count,
+        None,
+        receiver_weights={f"host{n}": n % 4 for n in nodes if n % 4} if is_gated else None,
+        fragments_per_domain=get_tolerance(record).fragments_per_domain,
+        holder_groups=update_holder_groups((), nodes.keys(), locations.get, parity_count),
+    )
+    assert storage.can_store()
+    node = data.draw(st.sampled_from(sorted(nodes)))
+    placement = storage.get_placement(f"host{node}", (node - 1) / len(nodes))
+    assert len(placement.candidates) > parity_count == placement.parity_count
+    failed = data.draw(st.sets(st.sampled_from([h.node_id for h in placement.candidates])))
+    for holders in (placement.candidates, _replace_candidates(placement, failed)):
+        assert len(set(holders)) == len(holders)
+        largest = Counter(domains[h.node_id] for h in holders).most_common(1 + (len(sizes) >= 5))
+        assert sum(count for _, count in largest) <= parity_count
