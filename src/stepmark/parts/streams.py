@@ -18,6 +18,8 @@ from stepmark.protocol.gate import Gate, GatePoller
 from stepmark.transport.sockets import has_buffered_input, receive_message
 
 ROUND_BYTES = CREDIT_BYTES
+MAX_STRIPE_BYTES = 4 << 20
+"""A larger stripe leaves the cache, and its memory faults again. See journal/wide-codes.md."""
 CANCELLATION_SECONDS = 0.1
 MAX_LAG_SECONDS = 0.25
 """After a longer stall the schedule is shifted, because a burst costs more than the delay."""
@@ -84,7 +86,10 @@ class ObjectSender:
         self, code: ErasureCode, streams: list[Stream], transfer: Transfer, is_gated: bool
     ) -> None:
         self._code, self._streams, self._transfer = code, streams, transfer
-        self._copy = StripeCopy(code, ROUND_BYTES)
+        self._range_bytes = ROUND_BYTES
+        while self._range_bytes * code.data_count > MAX_STRIPE_BYTES:
+            self._range_bytes //= 2
+        self._copy = StripeCopy(code, self._range_bytes)
         self._gating = transfer.gating if is_gated else None
         separate = [s for s in streams if is_gated and not code.is_parity(s.number)]
         self._groups = [_StreamGroup([stream for stream in streams if stream not in separate])]
@@ -153,9 +158,15 @@ class ObjectSender:
                 stream.close_with_error(error)
 
     def _send_round(self, group: _StreamGroup, is_free: bool) -> None:
-        start, end, transfer = group.offset, group.offset + ROUND_BYTES, self._transfer
+        start, end = group.offset, min(group.offset + ROUND_BYTES, self._code.share_size)
         self._start_time += max(0.0, time.monotonic() - self._get_deadline(start) - MAX_LAG_SECONDS)
         group.offset = end
+        size = self._range_bytes if group is self._groups[0] else ROUND_BYTES
+        for offset in range(start, end, size):
+            self._send_stripe(group, offset, offset + size, is_free)
+
+    def _send_stripe(self, group: _StreamGroup, start: int, end: int, is_free: bool) -> None:
+        transfer = self._transfer
         if is_first := group is self._groups[0]:
             self._copy.load_ranges(start)
         for stream in self._streams if is_first else group.streams:
