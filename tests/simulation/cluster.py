@@ -55,6 +55,8 @@ class Settings:
     has_common_content: bool = False
     has_unsaved_variables: bool = False
     has_gated_uploads: bool = False
+    reports_restore_errors: bool = False
+    """Agents report why they retry a download. The recorded seeds were drawn without that."""
     has_deltas: bool = True
     """False models a state whose blocks all change between checkpoints."""
     options: dict[str, object] = field(default_factory=dict)

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from stepmark.cli.archive_advice import LOSS_MESSAGES
 from stepmark.protocol.control import Command
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.domain_faults import assign_domains, check_redundancy
@@ -134,6 +135,33 @@ def test_attempt_waits_instead_of_lowering_its_parity():
         host.disk.is_full = False
     cluster.run_to_end()
     assert {len(s.holders) - s.data_count for s in cluster.checker.stored.values()} == {3}
+
+
+@pytest.mark.parametrize("loss_count", [4, 7])
+@pytest.mark.parametrize("are_disks_wiped", [False, True])
+def test_larger_loss_deletes_nothing_and_runs_no_older_step(loss_count, are_disks_wiped):
+    cluster = start_fleet(
+        12, spares=8, reports_restore_errors=True, options={"checkpoint_steps": 4}
+    )
+    cluster.run_until_step(12)
+    checker, first = cluster.checker, find_agent(cluster, 1).host
+    holders = list_holders(cluster, checker.newest.checkpoints[-1].parts[1].base)
+    lost = [first, *(host for _, host in holders if "coordinator" not in host.roles)]
+    lost, objects = lost[: 1 + loss_count], dict(checker.live_objects)
+    cluster.cut_power(*lost)
+    for host in lost if are_disks_wiped else ():
+        cluster.replace_disk(host)
+        cluster.start(host)
+    cluster.run_for(3 * LONG_WAIT_SECONDS)
+    (status,) = cluster.list_statuses()
+    assert status.state == ("failed" if are_disks_wiped and status.has_quorum else "waiting")
+    assert any(message in status.message for message in LOSS_MESSAGES)
+    assert [checkpoint.step for checkpoint in checker.newest.checkpoints] == [4, 8, 12]
+    assert {s.digest for s in checker.live_objects.values()} == {s.digest for s in objects.values()}
+    assert set(checker.start_steps.values()) <= {0, 12}
+    if not are_disks_wiped:
+        cluster.start(*lost)
+        finish_with_intact_pin(cluster)
 
 
 def test_fleet_that_grows_stores_its_objects_again_with_more_parity():

@@ -90,7 +90,9 @@ class Transfers:
                 data = sharing_model.assemble_part(data, part, action.restore.contents, objects)
             except ObjectLost as error:
                 return False, str(error)
-            except TransferFailed:
+            except TransferFailed as error:
+                if self._cluster.settings.reports_restore_errors:
+                    self._agent.machine.restore_error = str(error)
                 yield 0.2
             else:
                 buffers[action.buffer_index] = (data, b"")

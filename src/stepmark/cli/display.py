@@ -12,6 +12,7 @@ from typing import TextIO, cast
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
+from stepmark.cli.archive_advice import ArchiveAdvice
 from stepmark.cli.streams import (
     UnfailingStream,
     is_terminating,
@@ -158,7 +159,8 @@ def format_seconds(seconds: float) -> str:
 class ProgressDisplay:
     """Progress goes to standard error, and what the job prints to standard output."""
 
-    def __init__(self) -> None:
+    def __init__(self, advice: ArchiveAdvice | None = None) -> None:
+        self._advice = advice
         stream = cast(TextIO, UnfailingStream(sys.stderr))
         console = Console(file=stream, markup=False, highlight=False, emoji=False)
         self._progress = Progress(
@@ -216,6 +218,11 @@ class ProgressDisplay:
             self.show_variables(status)
         if status.state == "running" or (status.state == "waiting" and status.foreign_machines):
             self.show_launch_warnings(status)
+        self.show_archive_advice(status)
+
+    def show_archive_advice(self, status: JobStatus) -> None:
+        for line in self._advice.observe_status(time.monotonic(), status) if self._advice else ():
+            self._status_lines.put(escape_controls(line))
 
     def show_launch_warnings(self, status: JobStatus) -> None:
         for line in format_launch_warnings(status):

@@ -13,6 +13,7 @@ import typer
 from msgspec.structs import replace
 from typer import Argument, Option
 
+from stepmark.cli.archive_advice import DEADLINE_VARIABLE, ArchiveAdvice
 from stepmark.cli.display import ProgressDisplay, escape_controls, format_status_line
 from stepmark.cli.help_panels import CLUSTER
 from stepmark.cli.options import (
@@ -112,7 +113,7 @@ def run_machine(
         int | None,
         Option(
             help="Unix time after which --create and --from-archive create no job.",
-            envvar="STEPMARK_CREATE_DEADLINE",
+            envvar=DEADLINE_VARIABLE,
             rich_help_panel=CLUSTER,
         ),
     ] = None,
@@ -205,10 +206,11 @@ def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
         # An empty machine may join a job that exists, and that needs the archive no more.
         read_archive_record(plan.job.archive_url, plan.job.archive_step)
     try:
-        with ProgressDisplay() as display:
+        with ProgressDisplay(ArchiveAdvice(plan.job, sys.argv[1:])) as display:
             status = run_launch(plan, display, keep_serving, is_terminating=is_terminating)
             display.show_variables(status)
             display.show_launch_warnings(status)
+            display.show_archive_advice(status)
     except KeyboardInterrupt:
         write_line(sys.stderr, "interrupted: the same command resumes from the last checkpoint")
         raise typer.Exit(128 + signal.SIGINT) from None

@@ -1,12 +1,13 @@
 """Several machines are lost together, with their disks and their memory."""
 
 import json
+import shlex
 import shutil
 
 import pytest
 
 from tests.cluster.acceptance.machines import Machines
-from tests.cluster.harness import kill_launchers, run_command
+from tests.cluster.harness import kill_launchers, run_command, start_command, wait_until
 
 
 @pytest.fixture
@@ -43,6 +44,30 @@ def test_job_survives_the_loss_of_three_of_twelve_machines(machines, job):
     assert status["failure_count"] >= 1
     assert machines.call("output").stdout == job.cluster.read_output()
     assert json.loads(machines.call("verify", "--json").stdout)["redundancy"] == 3
+
+
+def test_printed_command_resumes_from_the_archive_after_a_larger_loss(machines, expected_output):
+    archive = machines.root / "archive"
+    options = ("--coordinators", 1, "--checkpoint-steps", 5, "--failure-timeout", 2)
+    machines.hold_at("step-7")
+    machines.start(range(3), "--create", "--archive", archive, "--milestone-steps", 5, *options)
+    machines.wait_for_status(lambda status: (status["archive"] or {}).get("step") == 5)
+    fragments = set((machines.root / machines.hosts[0]).glob("*/fragments/*"))
+    destroy_machines(machines, [1, 2])
+    log_path = machines.root / "machine-0.log"
+    wait_until(lambda: "--from-archive" in log_path.read_text(), machines.read_logs)
+    machines.kill()
+    assert "resume from step 5 of the archive" in log_path.read_text()
+    (command,) = (line for line in log_path.read_text().splitlines() if "--from-archive" in line)
+    machines.hold_at(None)
+    for index, host in enumerate(machines.hosts[:3]):
+        program, *arguments = (host if a == machines.hosts[0] else a for a in shlex.split(command))
+        assert program == "stepmark"
+        log_path = machines.root / f"machine-{index}.log"
+        machines.processes[index] = start_command(arguments, log_path, machines.environment)
+    machines.wait(0)
+    assert run_command("output", "--archive", archive).stdout == expected_output
+    assert fragments and all(path.exists() for path in fragments)
 
 
 def test_run_refuses_more_parity_than_its_voters_survive(tmp_path):

@@ -1,0 +1,82 @@
+"""Tells the operator how to resume from the archive, once a loss has exceeded the tolerance.
+
+The job never does that by itself: a partition looks like a loss, and the archive lacks commits.
+"""
+
+import os
+import shlex
+from collections.abc import Sequence
+
+from stepmark.protocol.config import ABSENCE_TIMEOUTS, JobConfig
+from stepmark.protocol.control import ArchiveStatus, JobStatus
+
+LOSS_MESSAGES = (
+    "is on unavailable storage nodes",
+    "is damaged beyond repair",
+    "waiting for a quorum of storage nodes; missing",
+    "a majority of storage nodes lost their data",
+    "holds a job: their data is lost",
+)
+"""docs/failures.md describes each."""
+DEADLINE_VARIABLE = "STEPMARK_CREATE_DEADLINE"
+DIRECTORY_SUFFIX = "-from-archive"
+_REPLACED_OPTIONS = ("--dir", "--from-archive", "--from-step", "--create-deadline")
+
+
+class ArchiveAdvice:
+    def __init__(self, job: JobConfig, arguments: Sequence[str]) -> None:
+        """arguments are those of this command, without the program's name."""
+        self._job = job
+        self._arguments = arguments
+        url = job.archive_destination
+        self._archive = ArchiveStatus(url, None, None, "", False) if url else None
+        self._loss_time: float | None = None
+        self._is_shown = False
+
+    def observe_status(self, now: float, status: JobStatus) -> list[str]:
+        """Return the lines to print, once for each loss that outlasts a restart of the nodes."""
+        if status.archive:  # A coordinator without a quorum does not know it.
+            self._archive = status.archive if status.archive.step is not None else None
+        if not any(message in status.message for message in LOSS_MESSAGES):
+            self._loss_time = None
+            self._is_shown &= status.state != "running"
+            return []
+        self._loss_time = now if self._loss_time is None else self._loss_time
+        is_lasting = now - self._loss_time >= ABSENCE_TIMEOUTS * self._job.failure_timeout
+        if self._is_shown or self._archive is None or not (is_lasting or status.state == "failed"):
+            return []
+        self._is_shown = True
+        return [self._describe_command(self._archive), f"  {self._format_command(self._archive)}"]
+
+    def _describe_command(self, archive: ArchiveStatus) -> str:
+        source = "the archive" if archive.step is None else f"step {archive.step} of the archive"
+        text = (
+            "the job lacks storage nodes that it needs, and has deleted nothing. If their disks "
+            f"are gone for good, end the job on every machine, and resume from {source}, which "
+            "repeats all later steps and their output."
+        )
+        if self._job.args:
+            text += " Replace ARGUMENTS with the job's arguments, which may hold secrets."
+        if archive.named_code and not self._job.trust_archive:
+            text += " --trust-archive runs code that the archive names, so trust its store first."
+        return f"{text} Run:"
+
+    def _format_command(self, archive: ArchiveStatus) -> str:
+        arguments = list(reversed(self._arguments))
+        for argument in (*reversed(self._job.args), "--", "--create"):
+            if argument in arguments:
+                arguments.remove(argument)
+        words = ["env", "-u", DEADLINE_VARIABLE] if DEADLINE_VARIABLE in os.environ else []
+        words.append("stepmark")
+        values = {}
+        while arguments:
+            name, separator, value = (argument := arguments.pop()).partition("=")
+            if name in _REPLACED_OPTIONS and (separator or arguments):
+                values[name] = value if separator else arguments.pop()
+            else:
+                words.append(argument)
+        directory = os.path.abspath(values.get("--dir", ""))
+        words += ["--dir", directory + DIRECTORY_SUFFIX, "--from-archive", archive.url]
+        if archive.named_code and not self._job.trust_archive:
+            words.append("--trust-archive")
+        return shlex.join([*words, "--", "ARGUMENTS"] if self._job.args else words)
