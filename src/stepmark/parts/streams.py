@@ -144,7 +144,8 @@ class ObjectSender:
         return (is_late or self._gating.gate.get_open_seconds() > 0) and all(
             group.offset < stream.granted_bytes and now < stream.credit_deadline
             for stream in group.streams
-            if stream.connection
+            # The holder of a short fragment grants no credit beyond its end.
+            if stream.connection and group.offset < self._code.get_fragment_size(stream.number)
         )
 
     def _read_credits(self, descriptors: list[int]) -> None:
