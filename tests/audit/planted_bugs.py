@@ -225,8 +225,8 @@ BUGS = {
     ),
     "trial_repeated": PlantedBug(
         "coordinator/scheduling/trial.py",
-        " and record.trial_step is None",
-        "",
+        "self.is_needed = record.trial_step is None",
+        "self.is_needed = True",
         "trial_once",
         create_directed_scenario(
             [], options=(*OPTIONS, "--trial-restore-seconds", "2"), step_seconds=0.2

@@ -191,7 +191,8 @@ class Drains:
             for role, info in self._registry.list_expected_nodes()
             if _get_launcher(info) not in launchers
         ]
-        return "storage" not in find_shortages(remaining, 0, get_tolerance(record), 0)
+        tolerance = get_tolerance(record).get_minimum()
+        return "storage" not in find_shortages(remaining, 0, tolerance, 0)
 
     def _list_idle_drains(
         self, record: ControlRecord, storage: StorageMap, busy_agents: Collection[int]

@@ -70,6 +70,8 @@ class Membership:
         eligible = self._list_eligible_nodes(record, nodes, drains)
         if not is_ending:
             record = self._update_coding(record, nodes, eligible, drains)
+        elif (parity_count := update_parity_count(record, ())) < record.parity_count:
+            record = replace(record, parity_count=parity_count)
         previous = self.candidates
         self.candidates = self._choose_members(record, nodes, eligible, drains, is_ending)
         if self.candidates is None:

@@ -13,6 +13,8 @@ from stepmark.quorum.record import ControlRecord
 PARITY_BY_NODE_COUNT = {128: 8, 64: 6, 32: 4, 12: 3}
 MIN_DOMAINS_FOR_TWO_LOSSES = 5
 """With fewer, no majority of the voters survives the loss of two domains."""
+RETAINED_PARITY_COUNT = 2
+"""However few voters remain, the parity count falls no further."""
 DATA_PER_PARITY = 4
 NARROW_DATA_COUNT = 8
 """A code has fewer data fragments only if the object is small or the nodes are few."""
@@ -27,6 +29,10 @@ class Tolerance(NamedTuple):
     @property
     def domain_loss_count(self) -> int:
         return self.parity_count // self.fragments_per_domain
+
+    def get_minimum(self) -> "Tolerance":
+        """Return the lowest tolerance that a change of the voters can lead to."""
+        return Tolerance(*(min(RETAINED_PARITY_COUNT, count) for count in self))
 
     def count_fragments(self, domains: Iterable[str]) -> int:
         """Return the width of the widest object. domains has the failure domain of each node."""
@@ -66,7 +72,7 @@ def update_parity_count(record: ControlRecord, domains: Iterable[str]) -> int:
     """
     requested_count = record.launch_options.parity_fragments if record.launch_options else None
     voter_count, domain_count = len(record.voters), len(_count_voters_by_domain(record))
-    limit = max(2, _get_default_parity_count(2 * voter_count, domain_count))
+    limit = max(RETAINED_PARITY_COUNT, _get_default_parity_count(2 * voter_count, domain_count))
     if requested_count:
         limit = min(requested_count, max(limit, (voter_count - 1) // 2))
     return max(min(record.parity_count, limit), choose_parity_count(domains, requested_count))
