@@ -221,7 +221,8 @@ class Leader:
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
         is_held = committed is not None and committed.held and not committed.final
         is_held |= group.should_interrupt_finishing(now, self._must_stop or is_moving)
-        is_held |= is_moving and not self._must_stop and group.should_interrupt_setup(now)
+        if is_moving and not self._must_stop and group.should_interrupt_setup(now):
+            is_held |= not self._is_recording_handover()
         if group.has_returned:
             self._end_job("finished")
         elif refusal := group.describe_unsaved_variables(record):
@@ -256,6 +257,14 @@ class Leader:
             hold = self._must_stop or is_moving or bool(self.moves.batch)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
+
+    def _is_recording_handover(self) -> bool:
+        """Until that write has committed, the next leader would log this one's end as a failure."""
+        if self._context.info.process_id not in self.draining:
+            return False
+        has_new_drain = not set(self.drains.plan.drains).issubset(self.record.drains)
+        is_writing = has_new_drain or self._proposer.pending is not None
+        return is_writing and bool(self.record.failure_log.leader_machine)
 
     def _check_restores(self, now: float, group: RankGroup) -> FailureDiagnosis | None:
         if group.is_running:
