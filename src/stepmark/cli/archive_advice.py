@@ -35,8 +35,8 @@ class ArchiveAdvice:
 
     def observe_status(self, now: float, status: JobStatus) -> list[str]:
         """Return the lines to print, once for each loss that outlasts a restart of the nodes."""
-        if status.archive:  # A coordinator without a quorum does not know it.
-            self._archive = status.archive if status.archive.step is not None else None
+        # A coordinator without a quorum names no archive, so the known step may be too old.
+        self._archive = status.archive or self._archive
         if not any(message in status.message for message in LOSS_MESSAGES):
             self._loss_time = None
             self._is_shown &= status.state != "running"
@@ -49,11 +49,11 @@ class ArchiveAdvice:
         return [self._describe_command(self._archive), f"  {self._format_command(self._archive)}"]
 
     def _describe_command(self, archive: ArchiveStatus) -> str:
-        source = "the archive" if archive.step is None else f"step {archive.step} of the archive"
+        step = "if it has a copy yet" if archive.step is None else f"step {archive.step} or later"
         text = (
             "the job lacks storage nodes that it needs, and has deleted nothing. If their disks "
-            f"are gone for good, end the job on every machine, and resume from {source}, which "
-            "repeats all later steps and their output."
+            "are gone for good, end the job on every machine, and resume from the archive "
+            f"({step}), which repeats all later steps and their output."
         )
         if self._job.args:
             text += " Replace ARGUMENTS with the job's arguments, which may hold secrets."

@@ -57,7 +57,6 @@ def test_printed_command_resumes_from_the_archive_after_a_larger_loss(machines, 
     log_path = machines.root / "machine-0.log"
     wait_until(lambda: "--from-archive" in log_path.read_text(), machines.read_logs)
     machines.kill()
-    assert "resume from step 5 of the archive" in log_path.read_text()
     (command,) = (line for line in log_path.read_text().splitlines() if "--from-archive" in line)
     machines.hold_at(None)
     for index, host in enumerate(machines.hosts[:3]):

@@ -25,15 +25,21 @@ def test_command_has_a_new_directory_and_no_argument_of_the_job(job_arguments, m
     advice = ArchiveAdvice(job, f"{command} {job_arguments}".split())
     advice.observe_status(0, RUNNING)
     text, command = advice.observe_status(1, FAILED)
-    assert "step 40 of the archive" in text
+    assert "step 40 or later" in text
     assert command == (
         "  env -u STEPMARK_CREATE_DEADLINE stepmark node a.py:f --join h "
         "--dir '/runs/{host}-from-archive' --from-archive 's3://bucket/a b' -- ARGUMENTS"
     )
 
 
-def test_archive_without_a_copy_is_not_advised():
+def test_job_without_an_archive_gets_no_command():
+    assert ArchiveAdvice(JobConfig(), ["run", "--dir", "/runs/a"]).observe_status(1, FAILED) == []
+
+
+def test_archive_whose_first_copy_this_command_has_not_seen_is_advised():
     advice = ArchiveAdvice(JobConfig(archive_destination="/archive"), ["run", "--dir", "/runs/a"])
     empty = ArchiveStatus("/archive", None, None, "", False)
     advice.observe_status(0, JobStatus(state="running", archive=empty))
-    assert advice.observe_status(1, FAILED) == []
+    text, command = advice.observe_status(1, FAILED)
+    assert "if it has a copy yet" in text
+    assert command.endswith("--from-archive /archive")
