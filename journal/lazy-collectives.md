@@ -40,3 +40,28 @@ Larger groups use the code of `worker.all_reduce`, in passes of at most 64 MiB:
 
 The limit of 16 is a judgement, not a measured optimum. Above it, a rank count that is no power of two has about
 twice the bytes on its critical path as in 0.4.0 (projected).
+
+## Bits and connections (measured)
+
+`experiments/collective_bits.py` runs the four collectives on six dtypes and two sizes, with threads as ranks.
+Its digests equal 0.4.0's on 1, 2, 3, 5, 8, 13, 16, 17, 18, 24, 31, 32, 33, 47, 64, 129, 256 and 257 ranks. From 129
+on, the reference is 0.4.0's `worker.all_reduce`, to stay within one process's descriptors. A real job of 18
+processes with DDP, FSDP2 and a subgroup of 17 also ends with 0.4.0's bits.
+
+| Ranks | Most connections of a rank, 0.4.0 | Now | Handshake threads for each rank, now |
+|---|---|---|---|
+| 16 | 15 | 15 | 15 |
+| 17 | 16 | 5 | 3.9 |
+| 64 | 63 | 6 | 6 |
+| 256 | 255 (projected) | 8 | 8 |
+
+## Nested sums
+
+`worker.all_reduce` of dicts, lists and tuples is one collective. Its first rounds carry the structure and the
+scalars. Then the arrays of each dtype are concatenated and summed, so the rounds grow with the dtypes, not the leaves.
+
+- A digest of the structure in the header would save those first rounds, but could not name the leaf that differs.
+  Scalars need them anyway, because the integer 0 takes the other ranks' dtype.
+- Dicts are matched by key. Their order may differ between ranks, and each rank gets its own order back.
+- Results are copied out of the concatenation, which takes the value's size in temporary memory. Views would keep
+  all leaves alive together, and lack the alignment of a separate call's tensor.

@@ -9,11 +9,12 @@ import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.exchange.algorithms import Collective, ScratchBuffer
-from stepmark.exchange.arrays import allocate_elements, flatten_array, restore_value, view_as_array
+from stepmark.exchange.arrays import allocate_elements, flatten_array, restore_value
 from stepmark.exchange.connector import Connector
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.link import CollectiveCall, Link
 from stepmark.exchange.listener import ExchangeListener
+from stepmark.exchange.nested import CONTAINER_TYPES, NestedSum, view_term
 from stepmark.exchange.scalars import sum_scalars
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.exchange.values import check_payload_size, decode_value, encode_value
@@ -89,13 +90,12 @@ class ExchangeGroup:
             with self._run_collective("all_reduce", step, control, shape=()) as collective:
                 return sum_scalars(collective, None, value), collective.control
 
-        array_type, array = view_as_array(value) or (None, None)
-        if array_type is None or array is None or array.dtype == np.bool_:
-            dtype_text = "" if array is None else " of dtype bool"
-            raise UsageError(
-                f"all_reduce takes a number, a numeric array or a numeric tensor, "
-                f"got {type(value).__name__}{dtype_text}"
-            )
+        if type(value) in CONTAINER_TYPES:
+            nested_sum = NestedSum(value)
+            with self._run_collective("nested all_reduce", step, control) as collective:
+                return nested_sum.compute_sum(collective, self._scratch), collective.control
+
+        array_type, array = view_term(value)
         check_payload_size(array.nbytes)
         source = flatten_array(array_type, array)
         if not array.shape:

@@ -21,7 +21,7 @@ from stepmark.exchange.arrays import (
 from stepmark.exchange.link import CollectiveCall, create_mismatch_error
 
 
-class _PartialSum(msgspec.Struct, array_like=True):
+class PartialSum(msgspec.Struct, array_like=True):
     rank: int
     """One that has passed a value of array_type."""
     array_type: ArrayType | None
@@ -33,19 +33,28 @@ class _PartialSum(msgspec.Struct, array_like=True):
         return self.array_type.get_dtype_name() if self.array_type else "int"
 
 
-_DECODER = msgspec.msgpack.Decoder(_PartialSum)
+_DECODER = msgspec.msgpack.Decoder(PartialSum)
 
 
 def sum_scalars(collective: Collective, array_type: ArrayType | None, term: int | Array) -> Any:
     """Add in the order of Collective.sum_elements. array_type is None for a Python integer."""
 
     def add_payloads(left: memoryview, right: memoryview) -> memoryview:
-        total = _add_partial_sums(collective.call, _DECODER.decode(left), _DECODER.decode(right))
+        total = add_partial_sums(collective.call, _DECODER.decode(left), _DECODER.decode(right))
         return memoryview(msgspec.msgpack.encode(total))
 
-    data = (_encode_integer(term) if term else b"") if isinstance(term, int) else term.tobytes()
-    payload = msgspec.msgpack.encode(_PartialSum(collective.rank, array_type, data))
+    payload = msgspec.msgpack.encode(create_partial_sum(collective.rank, array_type, term))
     total = _DECODER.decode(collective.merge_payloads(memoryview(payload), add_payloads))
+    return restore_sum(array_type, total)
+
+
+def create_partial_sum(rank: int, array_type: ArrayType | None, term: int | Array) -> PartialSum:
+    data = (_encode_integer(term) if term else b"") if isinstance(term, int) else term.tobytes()
+    return PartialSum(rank, array_type, data)
+
+
+def restore_sum(array_type: ArrayType | None, total: PartialSum) -> Any:
+    """array_type is that of this rank's own term."""
     if (array_type := array_type or total.array_type) is None:
         return int.from_bytes(total.data, signed=True)
     result = allocate_elements(array_type)
@@ -54,7 +63,7 @@ def sum_scalars(collective: Collective, array_type: ArrayType | None, term: int 
     return restore_value(array_type, result)
 
 
-def _add_partial_sums(call: CollectiveCall, left: _PartialSum, right: _PartialSum) -> _PartialSum:
+def add_partial_sums(call: CollectiveCall, left: PartialSum, right: PartialSum) -> PartialSum:
     is_compatible = left.array_type == right.array_type or not (left.data and right.data)
     if not is_compatible and left.get_dtype_name() != right.get_dtype_name():
         calls = [msgspec.structs.replace(call, dtype=s.get_dtype_name()) for s in (left, right)]

@@ -43,6 +43,13 @@ def check_payload_size(size: int) -> None:
         )
 
 
+def check_nesting_depth(depth: int) -> None:
+    if depth > MAX_NESTING_DEPTH:
+        raise UsageError(
+            f"cannot exchange a value that is cyclic or nested deeper than {MAX_NESTING_DEPTH}"
+        )
+
+
 def update_digest(hasher: Hasher, value: object) -> None:
     """Feed the type, shape and contents of value to hasher, without copying C-contiguous data."""
     for chunk in _iterate_chunks(value):
@@ -105,10 +112,7 @@ def _iterate_chunks(value: object) -> Iterator[bytes | memoryview]:
 
 
 def _describe_value(value: Any, leaves: list[Leaf], depth: int) -> Node:
-    if depth > MAX_NESTING_DEPTH:
-        raise UsageError(
-            f"cannot exchange a value that is cyclic or nested deeper than {MAX_NESTING_DEPTH}"
-        )
+    check_nesting_depth(depth)
     value_type = type(value)
     if value is None or value_type in (bool, float):
         return "constant", value

@@ -1,5 +1,6 @@
 """The object that the user's function receives."""
 
+from collections import ChainMap
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar, cast, overload
@@ -11,6 +12,7 @@ from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
+from stepmark.exchange.nested import ROOT_PATH, list_nodes, replace_leaves
 from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
@@ -139,23 +141,27 @@ class Worker:
     def all_reduce(self, value: ValueT) -> ValueT:
         """Return the sum over all ranks of a number, NumPy or JAX array, or tensor.
 
-        value must have one type, dtype and shape on all ranks, at most 2 GiB, and no booleans.
-        The sum is a new value. Its order of addition depends only on the ranks.
+        value may also be nested plain dicts, lists and tuples of them and of None. One exchange
+        then gives each leaf the bits of a separate call. value must have one structure, type, dtype
+        and shape on all ranks, at most 2 GiB, and no booleans. The integer 0 is accepted beside any
+        scalar. The sum is a new value. Its order of addition depends only on the ranks.
         """
         total: ValueT = self._run_collective(
-            value, lambda g, step, bits: g.all_reduce(value, step, bits), get_dense_strides(value)
+            value, lambda g, step, bits: g.all_reduce(value, step, bits), list_nodes(value)
         )
         return total
 
     def all_gather(self, value: ValueT) -> list[ValueT]:
         """Return every rank's value, indexed by rank."""
-        return self._run_collective(value, lambda g, step, bits: g.all_gather(value, step, bits))
+        return self._run_collective(
+            value, lambda g, step, bits: g.all_gather(value, step, bits), {}
+        )
 
     def broadcast(self, value: ValueT, root: int = 0) -> ValueT:
         """Return the value that rank root passed."""
         sent = value if self.rank == root else None
         received: ValueT = self._run_collective(
-            sent, lambda g, step, bits: g.broadcast(sent, root, step, bits), get_dense_strides(sent)
+            sent, lambda g, step, bits: g.broadcast(sent, root, step, bits), {ROOT_PATH: sent}
         )
         return received
 
@@ -212,9 +218,9 @@ class Worker:
         self,
         sent: object,
         call: Callable[[ExchangeGroup, int, int], tuple[ValueT, int]],
-        strides: tuple[int, ...] | None = None,
+        nodes: dict[str, Any],
     ) -> ValueT:
-        """Every rank's result gets the `strides` of the lowest rank that passes any.
+        """At each path of `nodes`, the result gets the strides of the lowest rank that has any.
 
         A fused optimizer assumes that a gradient has its parameter's order, and does not check it.
         Sums and draws follow the memory order, so replicas with different ones would diverge.
@@ -222,12 +228,18 @@ class Worker:
         session = self._session
         session.check_fence()
         self._check_loop_not_abandoned()
+        strides = {path: s for path, node in nodes.items() if (s := get_dense_strides(node))}
         result, control = session.run_collective(call, HAS_STRIDES if strides else 0)
         session.hashers.add_collective(sent, result)
         defect = "a collective returns a tensor in C order, whatever the order of its argument"
         if control & HAS_STRIDES and apply_rule(2, defect):
             offers, _ = session.run_collective(lambda g, s, bits: g.all_gather(strides, s, bits))
-            return cast(ValueT, copy_with_strides(result, next(filter(None, offers))))
+            chosen = ChainMap(*offers)
+
+            def apply_strides(path: str, leaf: Any) -> Any:
+                return copy_with_strides(leaf, chosen[path]) if path in chosen else leaf
+
+            return cast(ValueT, replace_leaves(result, apply_strides))
         return result
 
 

@@ -32,6 +32,11 @@ def use_collectives(worker):
             for result in (total, worker.broadcast(value if is_last else None, 1)):
                 assert result.stride() == value.stride() and torch.equal(result, value)
             assert worker.broadcast(value if is_last else value.contiguous()).is_contiguous()
+            dense = value.contiguous()
+            terms = (value, dense, dense) if is_last else (dense, value, dense)
+            totals = worker.all_reduce({"terms": terms})["terms"]
+            assert [t.stride() for t in totals] == [value.stride(), value.stride(), dense.stride()]
+            assert all(torch.equal(t, 2 * value) for t in totals)
             outputs = [torch.zeros(300_000)] * 2  # A common mistake, which Gloo accepts.
             dist.all_gather(outputs, torch.full([300_000], float(worker.rank)))
             assert (outputs[0] == 1).all()

@@ -101,7 +101,7 @@ def test_tensors(ranks):
     [
         (True, "got bool"),
         (np.ones(2, bool), "dtype bool"),
-        ([1.0], "got list"),
+        ({1.0}, "got set"),
         (None, "got NoneType"),
         (np.ma.masked_array([1.0]), "got MaskedArray"),
         (np.array([object()]), "dtype object"),

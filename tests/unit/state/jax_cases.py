@@ -14,6 +14,7 @@ from stepmark.errors import UsageError
 from stepmark.exchange import arrays
 from stepmark.exchange.values import decode_value, encode_value
 from stepmark.state import compute_state_digests, encode_safetensors, read_state
+from tests.unit.exchange.harness import LocalRanks
 from tests.unit.state.helpers import (
     LocalWorker,
     capture_state,
@@ -113,6 +114,24 @@ def test_exchange():
     assert repr(arrays.restore_value(array_type, total)) == repr(value + value)
     with pytest.raises(UsageError, match="JAX array"):
         encode_value(jax.random.key(0))
+
+
+def test_sum_of_gradients_has_the_bits_of_separate_calls():
+    def compute_loss(parameters, rank):
+        return sum(jnp.sin(leaf * (rank + 1)).sum() for leaf in jax.tree.leaves(parameters))
+
+    def compare_sums(group):
+        total, _ = group.all_reduce(terms[group.rank], 0, 0)
+        expected = jax.tree.map(lambda leaf: group.all_reduce(leaf, 0, 0)[0], terms[group.rank])
+        assert all(isinstance(leaf, jax.Array) for leaf in jax.tree.leaves(total))
+        assert encode_value(total) == encode_value(expected)
+
+    weights = jax.random.normal(jax.random.key(0), (5, 7))
+    layers = [(w, w[0], w[0, 0]) for w in (weights, weights.astype(jnp.bfloat16))]
+    parameters = {"layers": layers, "frozen": None}
+    terms = [jax.value_and_grad(compute_loss)(parameters, rank) for rank in range(3)]
+    with LocalRanks(3) as ranks:
+        ranks.connect_all().run_all(compare_sums)
 
 
 def test_initial_jax_value_that_a_step_donates_is_not_named():
