@@ -10,6 +10,7 @@ Status: open in part, as a limit. The contents of files that the dataset reads o
   Every row of a table, a Hugging Face dataset and a list of paths is digested once in each process (`table_digests.py`). A column's
   strings count without their common directory, which differs between machines. Hugging Face's `_fingerprint` could not serve: it
   is random after a `map` whose function cannot be pickled. A stored job compares only what its cursor has.
+  The digest fills pandas' caches, which refused a job of 0.4.0 with a nullable column. So those caches are not compared.
 - **Why not all.** Stepmark does not know which files a dataset will open, and reading every record would run its side
   effects and take an epoch at each recovery.
 - **Test.** `tests/cluster/pytorch/test_loader_records.py`, whose case `file` is the expected failure. The script holds,

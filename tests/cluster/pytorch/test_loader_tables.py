@@ -92,3 +92,18 @@ def test_frame_is_still_compared_after_reads_have_filled_its_caches(num_workers)
     assert Run(create_options(IDS), 5, snapshot).read_until(25)[-1][0] == [48, 49]
     with pytest.raises(MismatchError, match=r"dataset\.values"):
         Run(create_options(EDITED_IDS), 5, snapshot)
+
+
+def test_digest_of_a_nullable_column_does_not_refuse_a_stored_job(monkeypatch):
+    """Release 0.4.0 digested no table, so its first read filled the caches of the dtype."""
+
+    def create_options():
+        frame = pandas.DataFrame({"id": IDS, "label": pandas.array([None, *IDS[1:]], "Int64")})
+        # Frames may share an instance of this dtype.
+        vars(frame.dtypes["label"]).pop("_cache", None)
+        return {"dataset": FrameRecords(frame)}
+
+    with monkeypatch.context() as patch:
+        patch.setattr("stepmark.integrations.torch.record_variables._find_tables", lambda _: {})
+        snapshot = take_snapshot_at(create_options(), 15)
+    assert Run(create_options(), 15, snapshot).read_until(25)[-1][0] == [48, 49]

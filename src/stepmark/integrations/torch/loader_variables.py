@@ -94,7 +94,7 @@ class LoaderVariableReader:
         state_objects: The objects of the state that they reach, by name.
         digest_seconds: The CPU time of each digest.
         uncompared_names: The variables that the loop changes without an effect on the input: a
-            tokenizer's backend, which each call configures.
+            tokenizer's backend, which each call configures, and the caches of pandas.
     """
 
     def __init__(
@@ -174,6 +174,8 @@ class LoaderVariableReader:
             if name.endswith("._tokenizer") and is_tokenizer_backend(value):
                 self.uncompared_names.add(name)
                 self.digests[f"{name}<size>"] = value.get_vocab_size()
+            if is_scope and get_package(type(value)) == "pandas":
+                self.uncompared_names.add(f"{name}._cache")
             if name.endswith(f".{_MODEL_CONFIG_NAME}"):  # Earlier releases digested the model.
                 self.uncompared_names.add(f"{name.removesuffix(_MODEL_CONFIG_NAME)}model")
         return name
