@@ -7,7 +7,8 @@
 has none for the state.
 
 **Fix.** Such a resume digests the state after the restore and at the first request of a batch, and refuses a difference
-by its key. `--allow-change state` accepts a deliberate override.
+by its key. `--allow-change setup` accepts a deliberate override. Release 0.4.0 used `state` for that. But many extensions now need
+`state` to confirm a list's order or a rate of 0, and would have lost the total without a refusal.
 
 **Test.** `test_unverified_resume_refuses_a_change_of_the_state_before_the_first_batch` in
 `tests/cluster/acceptance/test_input_changes.py`.

@@ -171,9 +171,7 @@ class LoopState:
         self._started_loaders = structure.started_loaders
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
-            self._training_state = (
-                None if self._consent.keeps_saved_values else TrainingState(graph)
-            )
+            self._training_state = None if self._consent.accepts_setup else TrainingState(graph)
         self.lost_names += [
             n for n in structure.changed_names if not self.declarations.covers_name(n)
         ]

@@ -15,7 +15,7 @@ from stepmark.protocol.text import join_names
 from stepmark.protocol.worker import ReferenceDigests
 from stepmark.state.digests import DIGEST_VERSION
 from stepmark.state.loop_state import LoopState
-from stepmark.state.snapshot.consent import STATE_CHANGE
+from stepmark.state.snapshot.consent import SETUP_CHANGE
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.digests import (
     MANIFEST_KEY_GROUPS,
@@ -121,7 +121,7 @@ class ReplayCheck:
         """Prepare `check_restored_state`, unless a repeated step will compare the state."""
         session = self._session
         is_compared = any(entry.state for entry in self.reference_steps.values())
-        is_waived = STATE_CHANGE in session.accepted_changes or not session.config.job.replay_check
+        is_waived = SETUP_CHANGE in session.accepted_changes or not session.config.job.replay_check
         if session.step and not is_waived and (self._is_program_changed or not is_compared):
             self._restored_digests = self._digest_state()
 
@@ -138,7 +138,7 @@ class ReplayCheck:
             raise MismatchError(
                 "the code between worker.steps() and the first batch has changed the restored "
                 f"state key {keys[0]!r}, which a run without this resume would not do. Move that "
-                "code before worker.steps(), or pass --allow-change state if it should run again"
+                "code before worker.steps(), or pass --allow-change setup if it should run again"
             )
 
     def begin_step(self, batch: object) -> None:

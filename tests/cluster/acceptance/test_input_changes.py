@@ -75,5 +75,6 @@ def test_unverified_resume_refuses_a_change_of_the_state_before_the_first_batch(
     job.run(**options)
     job.configure(end=4)
     assert "has changed the restored state key 'total'" in job.run(exit_code=1, **options)
-    job.run(allow_change="state", **options)
+    assert "--allow-change setup" in job.run(exit_code=1, allow_change="state", **options)
+    job.run(allow_change="setup", **options)
     assert read_lines(job) == [11, 12, 11, 12]

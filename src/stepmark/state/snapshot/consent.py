@@ -9,6 +9,8 @@ from stepmark.state.snapshot.paths import is_subpath
 
 STATE_CHANGE = "state"
 """Accepts saved values that may not suit a changed program. It replaces none."""
+SETUP_CHANGE = "setup"
+"""Lets the code between Worker.steps and the first batch change the restored state."""
 _KEY_PREFIX = f"{STATE_CHANGE}:"
 _MAX_LISTED_KEYS = 8
 
@@ -16,6 +18,7 @@ _MAX_LISTED_KEYS = 8
 class Consent:
     def __init__(self, accepted_changes: Collection[str]) -> None:
         self.keeps_saved_values = STATE_CHANGE in accepted_changes
+        self.accepts_setup = SETUP_CHANGE in accepted_changes
         self.accepts_program = not {"args", "code"}.isdisjoint(accepted_changes)
         self._keys = [c[len(_KEY_PREFIX) :] for c in accepted_changes if c.startswith(_KEY_PREFIX)]
 
