@@ -27,7 +27,7 @@ for the others' next collective of `worker`, or for 30 s, as it always did after
 
 ## Schedules
 
-Every group first connects its hypercube. A group of up to 16 ranks adds the other pairs at its first direct
+Every group first connects its hypercube. A group of up to 64 ranks adds the other pairs at its first direct
 transfer, because a folded rank doubles the bytes on the hypercube's critical path (`sharded-training.md`). The ranks
 compare their calls before that: a rank in another call would never connect, and the error would become a hang.
 
@@ -38,15 +38,39 @@ Larger groups use the code of `worker.all_reduce`, in passes of at most 64 MiB:
 - `all_gather` is its doubling phase, after a round of headers in ascending order.
 - `broadcast` scatters and gathers, and sends no rank a segment that it has.
 
-The limit of 16 is a judgement, not a measured optimum. Above it, a rank count that is no power of two has about
-twice the bytes on its critical path as in 0.4.0 (projected).
+## The cost of the hypercube (measured)
+
+`experiments/collective_times.py`, on loopback and a shared 32-core Xeon VM with a load average of 24 to 54, so the cores
+were oversubscribed and wall times are noisy. Each cell has three alternating runs in ms, as wall time / CPU time of a rank.
+
+| 28 MB | Ranks | Direct | Hypercube |
+|---|---|---|---|
+| Sum | 7 | 49, 55, 55 / 48-54 | 95, 104, 117 / 58-65 |
+| Sum | 8 | 53, 57, 59 / 51-56 | 71, 71, 203 / 57-65 |
+| `reduce_scatter` and `all_gather` | 7 | 56, 57, 59 / 54-55 | 115, 122, 128 / 74-77 |
+| `reduce_scatter` and `all_gather` | 8 | 65, 66, 198 / 58-62 | 87, 91, 96 / 78-79 |
+
+| Forward and backward pass, 25 MB model | 0.4.0 | Now |
+|---|---|---|
+| DDP, 8 ranks | 82, 101, 91 / 89-100 | 85, 151, 91 / 93-97 |
+| FSDP2, 8 ranks | 165, 171, 164 / 154-155 | 170, 212, 164 / 154-165 |
+| DDP, 18 ranks, limit of 16 | 127, 133, 118 / 121-126 | 212, 154, 158 / 111-124 |
+| FSDP2, 18 ranks, limit of 16 | 221, 222, 231 / 205-211 | 365, 327, 324 / 230-241 |
+| DDP, 18 ranks, limit of 64 | 106, 106, 241 / 90-113 | 106, 103, 124 / 92-106 |
+| FSDP2, 18 ranks, limit of 64 | 211, 213, 255 / 182-192 | 221, 224, 189 / 167-190 |
+
+The first limit was 16 ranks, which was a wrong guess: it slowed 18 ranks by 16 to 66% to save 12 connections. The
+limit of 64 is a judgement, and larger groups were not timed. Direct messages shrink as 1/N, so the gap should close
+as groups grow. Overlapping a folded rank's transfers with the other rounds is the next thing to try.
 
 ## Bits and connections (measured)
 
-`experiments/collective_bits.py` runs the four collectives on six dtypes and two sizes, with threads as ranks.
+`experiments/collective_bits.py` runs the four collectives on six dtypes and two sizes, with threads as ranks. These
+runs had the limit of 16, so that more rank counts used the hypercube.
 Its digests equal 0.4.0's on 1, 2, 3, 5, 8, 13, 16, 17, 18, 24, 31, 32, 33, 47, 64, 129, 256 and 257 ranks. From 129
 on, the reference is 0.4.0's `worker.all_reduce`, to stay within one process's descriptors. A real job of 18
-processes with DDP, FSDP2 and a subgroup of 17 also ends with 0.4.0's bits.
+processes with DDP, FSDP2 and a subgroup of 17 also ends with 0.4.0's bits. So does a job of sums on 18 ranks in
+which one rank is killed and another is stopped.
 
 | Ranks | Most connections of a rank, 0.4.0 | Now | Handshake threads for each rank, now |
 |---|---|---|---|
@@ -65,3 +89,10 @@ scalars. Then the arrays of each dtype are concatenated and summed, so the round
 - Dicts are matched by key. Their order may differ between ranks, and each rank gets its own order back.
 - Results are copied out of the concatenation, which takes the value's size in temporary memory. Views would keep
   all leaves alive together, and lack the alignment of a separate call's tensor.
+
+Measured as above, on 8 ranks with 200 leaves: 1 MB takes 12, 12, 12 / 11 ms, against 129, 130, 140 / 89-93 ms in separate
+calls. 100 MB gains nothing: 388, 433, 730 / 349-406 ms, against 387, 394, 443 / 333-355 ms.
+
+## Not done
+
+`worker.all_reduce` of one large array is unchanged. With 100 MB on 8 ranks, 0.4.0 takes about twice as long as Gloo.

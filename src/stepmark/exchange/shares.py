@@ -27,8 +27,9 @@ from stepmark.exchange.topology import list_additions, list_block_owners
 CHUNK_BYTES = 1 << 20
 # The limit on one chunk of every share together, which bounds a large group's temporary memory.
 MAX_PASS_BYTES = 64 << 20
-# The largest group that connects every pair of ranks. It has no effect on a result.
-MAX_DIRECT_WORLD_SIZE = 16
+# The largest group that connects every pair of ranks. That is faster for large arrays, and has no
+# effect on a result.
+MAX_DIRECT_WORLD_SIZE = 64
 
 
 class ShareGroup(ExchangeGroup):

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from stepmark.errors import UsageError
+from stepmark.exchange import shares
 from stepmark.exchange.addresses import AddressResolver
 from stepmark.exchange.arrays import view_as_array
 from stepmark.exchange.shares import ShareGroup
@@ -27,8 +28,8 @@ def create_resolver(ranks, rank):
     return AddressResolver(ranks.listeners[rank], rank, ranks.world_size, addresses)
 
 
-@pytest.mark.parametrize("world_size", [17, 32, 43])
-def test_large_group_has_logarithmic_connections_and_the_reference_bits(world_size):
+def test_large_group_has_logarithmic_connections_and_the_reference_bits():
+    world_size = 67
     inputs = create_inputs(world_size, 70_001)
     expected = sum_reference_tree(inputs)
     bounds = [0, *np.sort(np.random.default_rng(0).integers(0, 70_001, world_size - 2))]
@@ -62,7 +63,9 @@ def test_small_group_connects_every_pair_at_its_first_large_sum():
 
 @pytest.mark.parametrize("world_size", [6, 18])
 @pytest.mark.parametrize("deviation", ["barrier", "lengths"])
-def test_mismatched_gather_is_named_and_no_rank_gets_a_result(world_size, deviation):
+def test_mismatched_gather_is_named_and_no_rank_gets_a_result(world_size, deviation, monkeypatch):
+    monkeypatch.setattr(shares, "MAX_DIRECT_WORLD_SIZE", 16)
+
     def run_rank(group):
         if group.rank == 3 and deviation == "barrier":
             return group.barrier(0, 0)
@@ -74,6 +77,28 @@ def test_mismatched_gather_is_named_and_no_rank_gets_a_result(world_size, deviat
         with pytest.raises(UsageError, match=r"same collective calls.*rank 3 called"):
             next(as_completed(futures, TIMEOUT_SECONDS)).result()
     assert all(future.exception() is not None for future in futures)
+
+
+@pytest.mark.parametrize("kind", ["sum", "reduce_scatter", "gather", "broadcast"])
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_blocked_hypercube_names_its_peer_and_ends(kind, is_aborted, monkeypatch):
+    monkeypatch.setattr(shares, "MAX_DIRECT_WORLD_SIZE", 0)
+    array_type, term = view_as_array(np.ones(100_000))
+    waits, chunks = queue.SimpleQueue(), np.split(term, 5)
+    with LocalRanks(5) as ranks:
+        group = ranks.connect_all(group_class=ShareGroup, report_wait=waits.put).groups[0]
+        while not waits.empty():
+            waits.get()
+        calls = {
+            "sum": lambda: group.sum_in_place(array_type, term, 0),
+            "reduce_scatter": lambda: group.reduce_scatter(array_type, chunks, chunks[0], 0),
+            "gather": lambda: group.gather_in_place("float64", chunks, 0),
+            "broadcast": lambda: group.broadcast_in_place("float64", term, 0, 0),
+        }
+        future = ranks.submit(calls[kind])
+        assert waits.get(timeout=TIMEOUT_SECONDS) == 4
+        group.abort() if is_aborted else ranks.groups[4].close()
+        expect_exchange_error(future, None if is_aborted else 4)
 
 
 @pytest.mark.parametrize("world_size", [2, 3, 16, 21, 63])
