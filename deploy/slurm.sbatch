@@ -50,8 +50,9 @@ count_finishes() {
 # A finished job exits 75 if its last archive copy has failed. Each submission gets three launches
 # for that.
 stepmark_finish_limit_file="$stepmark_run_directory/finish-limit"
+stepmark_initial_finishes=$(count_finishes)
 if [ "${SLURM_RESTART_COUNT:-0}" -eq 0 ] || [ ! -s "$stepmark_finish_limit_file" ]; then
-    echo $(($(count_finishes) + 3)) >"$stepmark_finish_limit_file"
+    echo $((stepmark_initial_finishes + 3)) >"$stepmark_finish_limit_file"
 fi
 stepmark_finish_limit=$(cat "$stepmark_finish_limit_file")
 
@@ -71,7 +72,7 @@ requeue_job() {
 }
 
 # srun returns the highest code of all tasks, also of one that was killed or drained long ago.
-# The job's result is that of the last task to exit by itself.
+# The result is 0 if any task exits 0, and otherwise that of the last task to exit by itself.
 run_task() {
     # Directories are named by node index, because a requeued job may get other hosts.
     local directory="$stepmark_run_directory/node-$SLURM_NODEID" exit_code
@@ -85,25 +86,29 @@ run_task() {
     while kill -0 $! 2>/dev/null; do wait $!; done # A trap interrupts wait.
     wait $!
     exit_code=$?
+    [ "$exit_code" -ne 0 ] || touch "$stepmark_result_file.succeeded"
     touch "$stepmark_result_file.exited/$SLURMD_NODENAME"
     if [ "$exit_code" -ge 128 ]; then
         return "$exit_code"
     fi
-    # A task that starts after the others have finished the job exits 75.
-    if [ "$exit_code" -eq 75 ] && grep -sqx 0 "$stepmark_result_file"; then
-        exit_code=0
-    fi
+    [ ! -e "$stepmark_result_file.succeeded" ] || exit_code=0
     echo "$exit_code" >"$stepmark_result_file.$SLURM_NODEID"
     mv "$stepmark_result_file.$SLURM_NODEID" "$stepmark_result_file"
     if [ "$exit_code" -eq 75 ]; then
         case "$(stepmark status --dir "$directory" 2>/dev/null)" in
         starting* | waiting* | recovering* | running* | finished*) ;; # Only this machine has left.
-        *) requeue_job ;;
+        *) may_other_tasks_succeed || requeue_job ;;
         esac
     elif has_lost_batch_host && { [ "$exit_code" -eq 0 ] || have_all_tasks_exited; }; then
         scancel "$SLURM_JOB_ID" # Slurm would keep the nodes until the time limit.
     fi
     return "$exit_code"
+}
+
+# A task that starts after the others have finished the job exits 75, possibly before them.
+may_other_tasks_succeed() {
+    [ "$(count_finishes)" -gt "$stepmark_initial_finishes" ] || return 1
+    ! have_all_tasks_exited || [ -e "$stepmark_result_file.succeeded" ]
 }
 
 has_lost_batch_host() {
@@ -123,12 +128,15 @@ have_all_tasks_exited() {
 exit_code=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c "$(
     declare -p "${!stepmark_@}"
-    declare -f get_job_field count_finishes requeue_job
+    declare -f get_job_field count_finishes requeue_job may_other_tasks_succeed
     declare -f has_lost_batch_host have_all_tasks_exited run_task
 ); run_task \"\$@\"" stepmark "$@" || exit_code=$?
 rm -rf "$stepmark_result_file.exited" || true
 if [ -e "$stepmark_result_file" ]; then
     exit_code=$(cat "$stepmark_result_file" && rm "$stepmark_result_file")
+fi
+if rm "$stepmark_result_file.succeeded" 2>/dev/null; then
+    exit_code=0
 fi
 
 # 75: the job has stopped at a checkpoint and has steps left.

@@ -89,6 +89,28 @@ def test_requeues_of_a_finished_job_are_limited_for_each_submission(tmp_path):
             path.rmdir()
 
 
+def log_finish_in_srun(directory, monkeypatch, srun=PROGRAMS["srun"]):
+    log = directory / "runs" / "job" / "node-1" / "events.jsonl"
+    log.parent.mkdir(parents=True)
+    event = msgspec.json.encode({"event": "outcome", "state": "finished"}).decode()
+    monkeypatch.setitem(PROGRAMS, "srun", f"echo {shlex.quote(event)} >{log}; {srun}")
+    # A command exits after the coordinators, so `status` gets no answer.
+    monkeypatch.setitem(PROGRAMS, "stepmark", '[ "$1" = node ] || exit 1; exit $TASK_EXIT_CODE')
+
+
+@pytest.mark.parametrize("exit_codes", ["75 0 0", "0 75 0", "0 0 75"])
+def test_task_that_starts_after_the_finish_causes_no_requeue(tmp_path, monkeypatch, exit_codes):
+    log_finish_in_srun(tmp_path, monkeypatch)
+    assert run_script(tmp_path, exit_codes).returncode == 0
+    assert not (tmp_path / "requeued").exists()
+
+
+def test_failed_archive_copy_is_requeued_without_the_batch_host(tmp_path, monkeypatch):
+    log_finish_in_srun(tmp_path, monkeypatch, f"kill -KILL $PPID; {PROGRAMS['srun']}")
+    run_script(tmp_path, "75", SLURMD_NODENAME="b", NODES="a")
+    assert (tmp_path / "requeued").exists()
+
+
 def test_cancelled_job_is_not_requeued(tmp_path):
     run_script(tmp_path, "75 75", JOB_FIELDS="JobState=COMPLETING Reason=None")
     assert not (tmp_path / "requeued").exists()
