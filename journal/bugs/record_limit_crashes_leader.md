@@ -11,3 +11,5 @@ of `--keep-checkpoints`. If a commit would still exceed 62 MiB, the job fails an
 **Tests.** `tests/simulation/test_record_size_scenarios.py`, with small limits, fails without each check. The script holds.
 
 **Cost.** The leader encodes the record once more for each commit (not measured).
+
+**Superseded** by [manifest-files.md](../manifest-files.md): the record no longer grows with the checkpoints, so these limits and their tests are gone.

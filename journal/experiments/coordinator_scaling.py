@@ -2,18 +2,23 @@
 
 Each machine has an agent and a storage node. Steps take 2 s, a checkpoint is due every 15 steps,
 and one agent dies. Time is virtual, except that the coordinator is busy for as long as its calls
-really take. Frames are encoded and decoded; sockets and asyncio are not included.
+really take. Frames are encoded and decoded; sockets and asyncio are not included. Reports queue
+while the coordinator is busy. With --milestones, the record first gets that many copies of the
+first checkpoint. 1,000 of 4,096 ranks need --max-gigabytes 8.
 
     python journal/experiments/coordinator_scaling.py [--workers 512 1024] [--profile]
 """
 
 import argparse
 import cProfile
+import functools
 import gc
 import heapq
 import itertools
+import json
 import pstats
 import random
+import resource
 import time
 from collections import Counter
 
@@ -28,13 +33,20 @@ from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.agent import PreparedPart, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.launch import extract_options
 from stepmark.protocol.progress import NOT_WAITING, Progress
 from stepmark.protocol.worker import ReferenceDigests, WorkerDirective, WorkerLoaded
-from stepmark.quorum import messages
 from stepmark.quorum.acceptor import AcceptorState
-from stepmark.quorum.messages import RELAY_FAN_OUT, NodeInfo
+from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.manifests.catalog import build_catalog
+from stepmark.quorum.messages import CatalogOffer, NodeInfo, WriteManifests
 from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject
+from stepmark.storage import machine as storage_machine
+from stepmark.storage import manifest_replica
+from stepmark.storage.live_objects import merge_indexes
 from stepmark.storage.machine import PersistState, Relay, StorageMachine, VerifyFragments
+from stepmark.storage.manifest_replica import PullManifests
+from stepmark.storage.manifest_store import SyncManifests, SyncResult
 from stepmark.transport.framing import HEADER, decode_body, decode_header, encode_frame
 
 STEP_SECONDS = 2.0
@@ -43,19 +55,30 @@ PART_BYTES = 400_000_000
 ENVIRONMENT = dict.fromkeys(("code", "args", "python", "numpy", "threads"), "0123456789abcdef")
 FINGERPRINT = dict.fromkeys(("dataset", "seed", "batch_size", "sampler"), "0123456789")
 DECODER = msgspec.msgpack.Decoder(production.Request)
+# Without this cache, each simulated node holds a copy of the record: over 30 GB at 16,384 ranks.
+storage_machine.expand_record = functools.lru_cache(8)(storage_machine.expand_record)
+storage_machine.decode_envelope = functools.lru_cache(8)(decode_envelope)
+manifest_replica.compute_file_digest = functools.lru_cache(64)(manifest_replica.compute_file_digest)
 
 
 class Experiment:
-    def __init__(self, workers: int) -> None:
+    def __init__(self, workers: int, agent_count: int = 1, failure_timeout: float = 5.0) -> None:
+        self.agent_count, machine_count = agent_count, workers // agent_count + 4
+        self.inbox: list[bytes] = []
+        self.manifest_files: dict[bytes, bytes] = {}
+        self.message_counts: Counter[str] = Counter()
+        self.deadline = float("inf")
         self.config = JobConfig(
             target="job:train",
             workers=workers,
-            storage_nodes=workers + 1,
+            storage_nodes=machine_count,
+            failure_timeout=failure_timeout,
+            trial_restore_seconds=None,
             create=True,
             checkpoint_steps=CHECKPOINT_STEPS,
         )
         self.rng = random.Random(0)
-        self.now = 1.0
+        self.now, self.snapshot_step, self.upload_count = 1.0, 0, 0
         self.cpu_seconds = self.longest_advance_seconds = 0.0
         self.sent_bytes = 0
         self.event_counts: Counter[str] = Counter()
@@ -67,8 +90,8 @@ class Experiment:
         self._busy_until = self._gap_end = 0.0
         self._advance_time = self.now
         self.machine = CoordinatorMachine(self.create_info(0, 1), self.config, 0, self.rng)
-        self.agents = [Agent(self, index) for index in range(workers + 1)]
-        for node in self.agents + [Storage(self, index) for index in range(workers + 1)]:
+        self.agents = [Agent(self, index) for index in range(machine_count * agent_count)]
+        for node in self.agents + [Storage(self, index) for index in range(machine_count)]:
             self.nodes[node.info.process_id] = self.nodes[node.info.address] = node
             self.schedule(self.rng.random() * self.config.retry_seconds, node.tick)
         self.schedule(0.0, self._advance, self.now)
@@ -76,7 +99,16 @@ class Experiment:
     def create_info(self, index: int, port: int) -> NodeInfo:
         machine, process_id = f"machine{index}", 1 + self.rng.getrandbits(62)
         address = (f"{machine}.invalid", port)
-        return NodeInfo(process_id, 1, f"{machine}-{port}", machine, machine, address, 1, "/data")
+        return NodeInfo(
+            process_id,
+            (1 << 61) + index,
+            f"{machine}-{port}",
+            machine,
+            machine,
+            address,
+            1,
+            "/data",
+        )
 
     def schedule(self, delay: float, callback, *args) -> None:
         heapq.heappush(self._queue, (self.now + delay, next(self._sequence), callback, args))
@@ -85,6 +117,8 @@ class Experiment:
         """Return what the coordinator used meanwhile."""
         start = (self.now, self.cpu_seconds, self.sent_bytes)
         while not condition():
+            if time.monotonic() > self.deadline:
+                raise TimeoutError(f"now={self.now:.1f} {self.event_counts} {self.message_counts}")
             self.now, _, callback, args = heapq.heappop(self._queue)
             callback(*args)
         end = (self.now, self.cpu_seconds, self.sent_bytes)
@@ -94,6 +128,15 @@ class Experiment:
     def run_until_event(self, name: str) -> dict[str, float]:
         count = self.event_counts[name]
         return self.run_until(lambda: self.event_counts[name] > count)
+
+    def count_upload(self) -> None:
+        self.upload_count += 1
+
+    def run_checkpoint(self) -> list[dict[str, float]]:
+        """Return the usage until the last upload ends, and from then until the commit."""
+        self.snapshot_step, self.upload_count = int(self.now / STEP_SECONDS), 0
+        upload = self.run_until(lambda: self.upload_count >= self.config.workers)
+        return [upload, self.run_until_event("commit")]
 
     def run_for(self, seconds: float) -> dict[str, float]:
         end_time = self.now + seconds
@@ -120,8 +163,14 @@ class Experiment:
         return self.machine.handle_message(self.now, message)
 
     def _receive(self, frame: bytes) -> None:
-        is_urgent, _ = self._measure(self._handle_frame, frame)
-        if is_urgent and (wake_time := max(self.now, self._gap_end)) < self._advance_time:
+        if not self.inbox:
+            self.schedule(max(0.002, self._busy_until - self.now), self._process_inbox)
+        self.inbox.append(frame)
+
+    def _process_inbox(self) -> None:
+        frames, self.inbox = self.inbox, []
+        is_urgent, _ = self._measure(lambda: sum(map(self._handle_frame, frames)) > 0)
+        if is_urgent and (wake_time := max(self._busy_until, self._gap_end)) < self._advance_time:
             self._schedule_advance(wake_time)
 
     def _schedule_advance(self, advance_time: float) -> None:
@@ -142,7 +191,17 @@ class Experiment:
         for action in actions:
             if isinstance(action, LogEvent):
                 self.event_counts[action.name] += 1
+                if action.name not in ("progress", "profile"):
+                    details = (
+                        str(action.fields)[:200] if action.name in ("abort", "failure") else ""
+                    )
+                    print(
+                        f"  {self.now:.1f} cpu={self.cpu_seconds:.1f}",
+                        action.name,
+                        details,
+                    )
             else:
+                self.message_counts[type(action.message).__name__] += 1
                 receive = self.nodes[action.process_id].receive
                 self.schedule(self._busy_until - self.now + 0.001, receive, action.message)
         self._gap_end = self._busy_until + min(0.05, production.ADVANCE_GAP_FACTOR * seconds)
@@ -158,20 +217,34 @@ class Storage:
         state = AcceptorState(node_id=1 + experiment.rng.getrandbits(62))
         self.machine = StorageMachine(self.info, state, (), experiment.config.failure_timeout)
         self.machine._apply_commit = lambda committed: []
+        self.machine._find_identities = lambda record: self.machine.manifests.identities
+        self.machine._is_catching_up = False
+        self._digests: set[bytes] = set()
 
     def tick(self) -> None:
         self._execute(self.machine.handle_tick(self._experiment.now))
         self._experiment.schedule(self._experiment.config.retry_seconds, self.tick)
 
     def receive(self, message) -> None:
-        for fragment in getattr(message, "fragments", ()):
-            self.machine.add_fragment(fragment)
+        self.machine.inventory.update(getattr(message, "fragments", ()))
         self._execute(self.machine.handle_message(self._experiment.now, message))
-        for fragment in getattr(message, "fragments", ()):
-            self.machine.discard_fragment(fragment)
 
     def _finish_sync(self, state: AcceptorState) -> None:
         self._execute(self.machine.handle_persisted(self._experiment.now, state))
+
+    def _finish_manifest_sync(self, action: SyncManifests) -> None:
+        """A catalog counts as complete once its own file has arrived."""
+        self._digests.update(action.files)
+        self._experiment.manifest_files.update(action.files)
+        result = SyncResult(
+            {digest: merge_indexes(()) for digest in action.catalogs if digest in self._digests},
+            {digest: [digest] for digest in action.catalogs if digest not in self._digests},
+        )
+        self._execute(self.machine.handle_manifests_synced(self._experiment.now, action, result))
+
+    def _finish_pull(self, action: PullManifests) -> None:
+        contents = [self._experiment.manifest_files[digest] for digest in action.request.digests]
+        self._execute(self.machine.handle_manifests_pulled(self._experiment.now, contents))
 
     def _execute(self, actions) -> None:
         experiment = self._experiment
@@ -180,6 +253,12 @@ class Storage:
                 experiment.send_to_coordinator(action.message)
             elif isinstance(action, PersistState):
                 experiment.schedule(0.02 * experiment.rng.random(), self._finish_sync, action.state)
+            elif isinstance(action, SyncManifests):
+                experiment.schedule(
+                    0.02 * experiment.rng.random(), self._finish_manifest_sync, action
+                )
+            elif isinstance(action, PullManifests):
+                experiment.schedule(0.02, self._finish_pull, action)
             elif isinstance(action, VerifyFragments):
                 self._execute(self.machine.handle_verified(experiment.now, action.request))
             elif isinstance(action, Relay):
@@ -190,10 +269,14 @@ class Agent:
     """The production machine, with a scripted worker. Steps end at multiples of STEP_SECONDS."""
 
     def __init__(self, experiment: Experiment, index: int) -> None:
-        self.info = experiment.create_info(index, 3)
+        self.info = experiment.create_info(
+            index // experiment.agent_count, 3 + index % experiment.agent_count
+        )
         self.is_alive = True
         self._experiment = experiment
-        self._machine = AgentMachine(self.info, experiment.config.failure_timeout)
+        self._machine = AgentMachine(
+            self.info, experiment.config.failure_timeout, options=extract_options(experiment.config)
+        )
         self._directive = WorkerDirective()
         self._snapshot_step = 0
         self._machine.handle_worker_message(experiment.now, WorkerLoaded(ENVIRONMENT))
@@ -204,12 +287,14 @@ class Agent:
         if directive.assignment and (directive.restored or not directive.assignment.start_step):
             progress = Progress(directive.generation, "stepping", step, 50_000, NOT_WAITING, step)
         self._call(self._machine.handle_tick, progress)
-        if directive.permit and step % CHECKPOINT_STEPS == 0 and step > self._snapshot_step:
+        if directive.permit and (step := experiment.snapshot_step) > self._snapshot_step:
             self._snapshot_step, attempt = step, directive.permit.attempt
             sizes = (PART_BYTES, 0, 0, step, False, False)
             snapshot = Snapshot(directive.generation, attempt, step, *sizes, FINGERPRINT)
             self._call(self._machine.handle_worker_message, snapshot)
-            reference = ReferenceDigests(directive.generation, attempt, bytes(250))
+            reference = ReferenceDigests(
+                directive.generation, attempt, experiment.rng.randbytes(250)
+            )
             self._call(self._machine.handle_worker_message, reference)
         experiment.schedule(experiment.config.heartbeat_seconds, self.tick)
 
@@ -232,6 +317,7 @@ class Agent:
             elif isinstance(action, StartUpload):
                 seconds, upload = experiment.rng.uniform(2, 4), create_upload(action)
                 experiment.schedule(seconds, self._call, machine.handle_upload_done, upload)
+                experiment.schedule(seconds, experiment.count_upload)
             elif isinstance(action, StartRestore):
                 experiment.schedule(0.1, self._call, machine.handle_restore_done, True)
 
@@ -246,51 +332,110 @@ def create_upload(action: StartUpload) -> Upload:
     return Upload(snapshot, PreparedPart(digest, base, output=OutputSegment(0, size, stored)))
 
 
-def run_experiment(workers: int, relay_record: bool, profile: bool) -> None:
-    messages.RELAY_FAN_OUT = RELAY_FAN_OUT if relay_record else workers + 1
-    experiment = Experiment(workers)
-    experiment.run_until_event("commit")
-    experiment.run_for(3.0)
-    experiment.profile = cProfile.Profile() if profile else None
-    experiment.longest_advance_seconds = 0.0
-    idle = experiment.run_for(15.0)
-    commit = [experiment.run_until_event("commit"), experiment.run_for(3.0)]
-    fault_target = experiment.agents[workers // 2]
+def add_milestones(experiment: Experiment, count: int) -> None:
+    """Their steps are negative, and their objects have generation 0, as after an import."""
+    proposer = experiment.machine.proposer
+    experiment.run_until(lambda: not proposer.pending)
+    record, first = proposer.committed, proposer.committed.checkpoints[0]
+
+    def create_milestone(index: int):
+        def copy_object(stored: StoredObject) -> StoredObject:
+            return replace(stored, key=ObjectKey(0, index, *stored.key[2:]))
+
+        return replace(first.map_objects(copy_object), step=index - count, is_milestone=True)
+
+    milestones = tuple(map(create_milestone, range(count)))
+    record = replace(record, checkpoints=milestones + record.checkpoints)
+    assert all(milestone.object_summary for milestone in milestones)
+    proposer.committed = experiment.machine.leader.record = record
+    catalog = build_catalog(record, proposer.catalog)
+    proposer.catalog = catalog
+    offer = CatalogOffer(record.version, catalog.digest)
+    for node in set(experiment.nodes.values()).difference(experiment.agents):
+        node.receive(WriteManifests(record.job_id, offer, (catalog.files[catalog.digest],)))
+
+
+def measure_record(experiment: Experiment, results: dict) -> None:
+    proposer = experiment.machine.proposer
+    record = proposer.committed
+    assert len(record.checkpoints) == 2 + results["milestones"]
+    ranks = [part.base.key.rank for part in record.checkpoints[-1].parts]
+    assert ranks == list(range(record.world_size))
+    results.update(
+        record_mb=len(encode_envelope(proposer.known)) / 1e6,
+        manifest_files_mb=sum(map(len, proposer.catalog.files.values())) / 1e6,
+        voters=len(record.voters),
+        peak_memory_gb=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6,
+    )
+
+
+def run_experiment(experiment: Experiment, results: dict) -> None:
+    timeout = experiment.config.failure_timeout
+    results["startup_cpu"] = experiment.run_until_event("running")["cpu"]
+    experiment.run_for(timeout / 2)
+    experiment.run_checkpoint()
+    if results["milestones"]:
+        add_milestones(experiment, results["milestones"])
+    experiment.run_for(timeout)
+    idle = experiment.run_for(timeout)
+    results["idle_cores"] = idle["cpu"] / idle["seconds"]
+    write_count = experiment.message_counts["WriteRecord"]
+    phases = [*experiment.run_checkpoint(), experiment.run_for(timeout)]
+    results.update(
+        commit_seconds=phases[1]["seconds"],
+        commit_cpu=sum(p["cpu"] - p["seconds"] * results["idle_cores"] for p in phases),
+        commit_sent_mb=sum(p["bytes"] for p in phases) / 1e6,
+        commit_write_count=experiment.message_counts["WriteRecord"] - write_count,
+    )
+    measure_record(experiment, results)
+    fault_target = next(agent for agent in experiment.agents if agent._directive.assignment)
     fault_target.is_alive = False
     experiment.machine.handle_disconnect(fault_target.info.process_id)
-    recovery = experiment.run_until_event("running")
-    assert experiment.event_counts["failure"] == 1, experiment.event_counts
-
-    def subtract_idle(name: str, phases: list[dict[str, float]]) -> float:
-        return sum(p[name] - p["seconds"] * idle[name] / idle["seconds"] for p in phases)
-
-    idle_cores, commit_cpu = idle["cpu"] / idle["seconds"], subtract_idle("cpu", commit)
-    latency = experiment.machine.context.gauges["commit_latency_seconds"]
-    print(
-        f"| {workers} | {'on' if relay_record else 'off'} | {idle_cores:.3f} | {commit_cpu:.2f} "
-        f"| {idle_cores + commit_cpu / (STEP_SECONDS * CHECKPOINT_STEPS):.3f} "
-        f"| {recovery['cpu']:.2f} | {recovery['seconds']:.2f} | {latency:.2f} "
-        f"| {experiment.longest_advance_seconds:.2f} "
-        f"| {subtract_idle('bytes', commit) / 1e6:.1f} |",
-        flush=True,
+    phases = [experiment.run_until_event("generation")]
+    results["election_seconds"] = phases[0]["seconds"]
+    phases.append(experiment.run_until_event("running"))
+    results.update(
+        {f"recovery_{name}": sum(p[name] for p in phases) for name in ("seconds", "cpu")}
     )
-    if experiment.profile:
-        pstats.Stats(experiment.profile).sort_stats("cumulative").print_stats(45)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--workers", type=int, nargs="+", default=[512, 1024, 2048, 4096])
-    parser.add_argument("--relay-record", choices=("on", "off"), nargs="+", default=["on", "off"])
+    parser.add_argument("--workers", type=int, nargs="+", default=[512, 1024, 4096])
+    parser.add_argument("--agents", type=int, nargs="+", default=[1, 8])
+    parser.add_argument("--failure-timeout", type=float, default=5.0)
+    parser.add_argument("--timeout", type=float, default=600.0)
+    parser.add_argument("--milestones", type=int, default=0)
+    parser.add_argument("--max-gigabytes", type=int, default=3)
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_AS, (options.max_gigabytes << 30,) * 2)
     gc.disable()  # Collections would charge the simulated machines' objects to the coordinator.
-    print(
-        "| workers | relay | idle cores | CPU s per commit | mean cores | CPU s per recovery "
-        "| recovery s | commit latency s | longest advance s | MB sent per commit |"
-    )
-    for relay_record, workers in itertools.product(options.relay_record, options.workers):
-        run_experiment(workers, relay_record == "on", options.profile)
+    for workers, agent_count in itertools.product(options.workers, options.agents):
+        experiment = Experiment(workers, agent_count, options.failure_timeout)
+        experiment.deadline = time.monotonic() + options.timeout
+        experiment.profile = cProfile.Profile() if options.profile else None
+        results = {
+            "workers": workers,
+            "agents": agent_count,
+            "milestones": options.milestones,
+            "failure_timeout": options.failure_timeout,
+        }
+        try:
+            run_experiment(experiment, results)
+        except (TimeoutError, MemoryError) as error:
+            results["timeout"] = repr(error)
+        results.update(
+            longest_tick=experiment.longest_advance_seconds, events=experiment.event_counts
+        )
+        print(
+            json.dumps({k: round(v, 3) if isinstance(v, float) else v for k, v in results.items()}),
+            flush=True,
+        )
+        if experiment.profile:
+            experiment.profile.dump_stats(f"{workers}x{agent_count}.prof")
+            pstats.Stats(experiment.profile).sort_stats("cumulative").print_stats(45)
+        del experiment
         gc.collect()
 
 

@@ -5,6 +5,7 @@ from collections import defaultdict
 from tests.audit.history import GENERATION_STRIDE, select_events
 from tests.audit.registry import register_check
 from tests.audit.timeline import (
+    add_catalog_parts,
     find_next_restore,
     list_disturbances,
     list_manifests,
@@ -46,6 +47,19 @@ def check_commits_durable(scenario, history, model):
 
 
 @register_check
+def check_manifests_on_majority(scenario, history, model):
+    """No node accepts a record until a majority of all storage nodes has its manifest files."""
+    holders = defaultdict(set)
+    for event in select_events(history, "catalog", "accepted"):
+        if event["kind"] == "catalog":
+            holders[event["catalog"]].add(event["node_id"])
+        elif event["catalog"]:
+            node_ids = event["storage_nodes"]
+            if 2 * len(holders[event["catalog"]].intersection(node_ids)) <= len(node_ids):
+                yield f"no majority had synced the manifest files before {event}"
+
+
+@register_check
 def check_records_identical(scenario, history, model):
     """One version has one content on every node, whether it arrived whole or as a patch."""
     digests = {}
@@ -58,7 +72,7 @@ def check_records_identical(scenario, history, model):
 def check_fragments_confirmed(scenario, history, model):
     """Before a manifest is synced, each holder has read its fragment and then found it present."""
     read_names, confirmed_names, manifests = set(), set(), {None}
-    for event in select_events(history, "read_back", "present", "accepted"):
+    for event in select_events(add_catalog_parts(history), "read_back", "present", "accepted"):
         if event["kind"] == "read_back":
             read_names.update(event["fragments"])
         elif event["kind"] == "present":

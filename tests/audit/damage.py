@@ -134,5 +134,8 @@ def flip_control_bits(run, rng):
         for index in indexes:
             for name in ("control", "committed"):
                 corrupt_file(run.deployment.get_storage_directory(index) / name, rng)
+            for path in sorted(run.deployment.get_storage_directory(index).glob("manifests/*"))[:1]:
+                with suppress(FileNotFoundError):
+                    flip_bit(path, 0)
         corrupt_fragments(run, rng, indexes[0])
     return [indexes, job_state]

@@ -198,12 +198,23 @@ def commit_on_minority(history):
     history[:] = [event for event in history if event.get("node_id") not in node_ids]
 
 
+def store_manifests_on_minority(history):
+    node_ids = find_last_event(history, "accepted")["storage_nodes"][1:]
+    history[:] = [e for e in history if e["kind"] != "catalog" or e["node_id"] not in node_ids]
+
+
+def set_verified(history, manifest_event, is_verified):
+    for event in history:
+        if event["kind"] == "accepted" and event["manifest"] == manifest_event["manifest"]:
+            event["is_verified"] = is_verified
+
+
 def omit_reference_digests(history):
-    list_manifests(history)[0]["is_verified"] = False
+    set_verified(history, list_manifests(history)[0], False)
 
 
 def verify_final_manifest(history):
-    list_manifests(history)[-1]["is_verified"] = True
+    set_verified(history, list_manifests(history)[-1], True)
 
 
 def create_logged_event(history, name):
@@ -341,6 +352,7 @@ EXPECTED_CHECKS = {
     lose_variable: "variables_restored",
     restore_uncommitted_snapshot: "commits_durable",
     commit_on_minority: "commits_durable",
+    store_manifests_on_minority: "manifests_on_majority",
     omit_reference_digests: "manifests_verified",
     verify_final_manifest: "manifests_verified",
     ignore_local_set: "local_sets_used",

@@ -176,11 +176,13 @@ def install_coordinator_probes():
 def install_storage_probes(node_name):
     """A node may be killed between a write and its event, so each start logs the record too."""
     from stepmark.quorum.envelope import MAGIC, decode_envelope
+    from stepmark.quorum.manifests.files import CatalogFile, decode_checkpoint_chain
     from stepmark.quorum.record import ControlRecord
     from stepmark.storage import control_files
     from stepmark.storage.credits import GatedReceiver
     from stepmark.storage.fragment_store import get_fragment_path
     from stepmark.storage.machine import StorageMachine
+    from stepmark.storage.manifest_store import ManifestStore
     from stepmark.storage.verifier import FragmentVerifier
 
     @precede_method(os, "fsync")
@@ -215,12 +217,32 @@ def install_storage_probes(node_name):
         if receiver._received_bytes and receiver._gate.is_any_rank_working():
             log_probe("path", name="credit withheld")
 
+    node_ids, logged_catalogs = [], set()
+
+    def describe_parts(checkpoint):
+        objects = checkpoint.list_objects() if checkpoint else ()
+        return {
+            "fragments": [format_fragment(*pair) for o in objects for pair in o.list_fragments()],
+            "is_verified": checkpoint and all(part.reference for part in checkpoint.parts),
+        }
+
+    @observe_method(ManifestStore, "sync_files")
+    def log_catalogs(result, store, _action):
+        read_file = store._directory.read_file
+        for digest in result.complete.keys() - logged_catalogs:
+            with suppress(TypeError):  # A fault has just destroyed a file.
+                chain = decode_envelope(read_file(digest), CatalogFile).checkpoints[-1].chain
+                parts = describe_parts(decode_checkpoint_chain(list(map(read_file, chain)))[-1])
+                log_probe("catalog_parts", catalog=digest.hex(), **parts)
+            log_probe("catalog", node_id=node_ids[-1], catalog=digest.hex())
+            logged_catalogs.add(digest)
+
     def log_record(state):
+        node_ids[:] = [state.node_id]
         if not state.encoded_record:
             return
         record = decode_envelope(state.encoded_record, ControlRecord)
         newest = record.get_newest_checkpoint()
-        objects = newest.list_objects() if newest else ()
         log_probe(
             "accepted",
             record.version.generation,
@@ -228,10 +250,11 @@ def install_storage_probes(node_name):
             voters=record.voters,
             version=f"{record.job_id}-{record.version}",
             digest=xxhash.xxh3_64_hexdigest(state.encoded_record),
-            fragments=[format_fragment(*pair) for o in objects for pair in o.list_fragments()],
+            storage_nodes=record.storage_nodes,
+            catalog=record.catalog and record.catalog.digest.hex(),
             step=newest.step if newest else 0,
             manifest=newest and f"{record.job_id}-g{newest.generation}-a{newest.attempt}",
-            is_verified=newest and all(part.reference for part in newest.parts),
+            **({} if record.catalog else describe_parts(newest)),
         )
 
     observe_method(control_files, "write_state")(lambda _, _path, state, *_rest: log_record(state))

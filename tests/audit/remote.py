@@ -38,6 +38,7 @@ GATED_BYTES_PER_SECOND = 4e6
 CLOCK_SKEW_SECONDS = 0.1
 SKEW_COUNTS = {
     "accepted": 1,
+    "catalog": 2,
     "enter": 2,
     "apply": 2,
     "hold": 2,

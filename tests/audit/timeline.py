@@ -148,10 +148,21 @@ def find_next_restore(history, generation):
     )
 
 
+def add_catalog_parts(history):
+    """Give each accepted record the details of its newest manifest, which another node may hold."""
+    parts = {event["catalog"]: event for event in select_events(history, "catalog_parts")}
+    return [
+        parts[event["catalog"]] | event
+        if event["kind"] == "accepted" and event.get("catalog")
+        else event
+        for event in history
+    ]
+
+
 def list_manifests(history):
     """Return the first event that shows each manifest on a storage node."""
     first_events = {}
-    for event in select_events(history, "accepted"):
+    for event in select_events(add_catalog_parts(history), "accepted"):
         if event["manifest"]:
             first_events.setdefault(event["manifest"], event)
     return list(first_events.values())

@@ -23,23 +23,14 @@ from stepmark.quorum.record import (
 )
 from tests.simulation import job
 from tests.simulation.event_loop import Disk, EventLoop
+from tests.simulation.manifest_checker import ManifestChecker
 from tests.simulation.sharing_model import assemble_part, list_shared_objects
+from tests.simulation.violations import Violation, require
 
 MAX_SEGMENTS_PER_RANK = 40
 MAX_REMOVAL_AGE_SECONDS = 10.0
 MAX_CORRUPTION_AGE_SECONDS = 45.0
 """A leader that proposes an object must know of damage that is older than these."""
-
-
-class Violation(AssertionError):
-    def __init__(self, check: str, message: str) -> None:
-        super().__init__(f"{check}: {message}")
-        self.check = check
-
-
-def require(condition: object, check: str, message: str) -> None:
-    if not condition:
-        raise Violation(check, message)
 
 
 def get_step(record: ControlRecord | None) -> int:
@@ -50,6 +41,7 @@ def _encode_content(record: ControlRecord, process_ids: dict[int, int] | None = 
     """Without process_ids, equal for a record and its write-backs."""
     version = Version(0, record.version.sequence)
     record = replace(record, version=version, next_attempt=0, open_attempts=())
+    record = replace(record, outputs=dict(sorted(record.outputs.items())))
     return msgspec.msgpack.encode(replace(record, member_process_ids=process_ids or {}))
 
 
@@ -58,12 +50,13 @@ class Checker:
         self.newest: ControlRecord | None = None
         """The highest version that a coordinator has reported as committed."""
         self.synced: dict[Version, ControlRecord] = {}
+        self.manifests = ManifestChecker()
         self.stored: dict[ObjectKey, StoredObject] = {}
         """Every object that an agent has finished uploading."""
         self.live_objects: dict[ObjectKey, StoredObject] = {}
         self.write_times: dict[tuple[int, FragmentId], float] = {}
         self.max_record_bytes = 0
-        """Without the timeline, which has its own bound."""
+        """In the resolved form, without the timeline and storage_nodes, which have other bounds."""
         self.accepts_lost_output = False
         self.start_steps: dict[int, int] = {}
         """By generation."""
@@ -108,7 +101,8 @@ class Checker:
         if (version := after.accepted) == NO_VERSION:
             return
         if version not in self.synced:
-            self.synced[version] = record = decode_envelope(after.encoded_record, ControlRecord)
+            record = decode_envelope(after.encoded_record, ControlRecord)
+            self.synced[version] = record = self.manifests.observe_accepted_record(record)
             self._encoded[version] = (after.encoded_record, _encode_content(record))
         encoded, content = self._encoded[version]
         require(encoded == after.encoded_record, "newest", f"{version} has two contents")
@@ -220,6 +214,7 @@ class Checker:
         for key in sorted(objects.keys() - self._checked_keys):
             self._check_redundancy(objects[key], key[:2])
         self._checked_keys.update(objects)
+        self.manifests.observe_commit(record, objects)
         if self.newest is None or record.version > self.newest.version:
             self.newest, self.live_objects = record, objects
             is_intact = self._collected_keys.isdisjoint(objects)
@@ -228,7 +223,8 @@ class Checker:
             self._check_checkpoint(checkpoint)
         self._check_new_manifest(record)
         self._check_output(record)
-        self._check_bounds(record, len(_encode_content(record, record.member_process_ids)))
+        unlisted = replace(record, storage_nodes=())
+        self._check_bounds(record, len(_encode_content(unlisted, record.member_process_ids)))
         if record.finished:
             is_done = len(self._returned_ranks) == self._world_size
             require(is_done, "complete", f"finished with {self._returned_ranks} returned")
@@ -323,6 +319,7 @@ class Checker:
         self.max_record_bytes = max(self.max_record_bytes, size - len(record.timeline))
         segment_count = max(map(len, record.outputs.values()), default=0)
         node_ids = {*record.voters, *record.next_voters, *record.witnesses, *record.next_witnesses}
+        node_ids.update(record.storage_nodes)
         node_ids.update(node for stored in record.iterate_objects() for node in stored.holders)
         require(
             sum(not (c.pinned or c.is_milestone) for c in record.checkpoints) <= self._keep_count

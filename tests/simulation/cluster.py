@@ -234,6 +234,7 @@ class Cluster:
         for fragment in disk.fragments:  # An image may predate a loss.
             self.checker.observe_intact(disk, fragment)
         self.corrupt_fragments(disk, disk.corrupt)
+        self.checker.manifests.observe_image(disk)
         host.disk = disk
 
     def destroy_host(self, host: Host) -> None:

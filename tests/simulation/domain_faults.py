@@ -53,6 +53,9 @@ def check_redundancy(cluster: Cluster, record: ControlRecord, redundancy: int) -
         for voters in filter(None, (record.voters, record.next_voters)):
             has_majority = 2 * len(disks.keys() & set(voters)) > len(voters)
             require(has_majority, "redundancy", f"{message} half of the voters")
+        for digest in cluster.checker.manifests.digests[record.version]:
+            has_copy = any(disk.has_manifest(digest) for disk in disks.values())
+            require(has_copy, "redundancy", f"{message} every copy of a manifest file")
         for stored in record.iterate_objects():
             count = sum(n in disks and disks[n].is_intact(f) for f, n in stored.list_fragments())
             require(count >= stored.data_count, "redundancy", f"{message} {stored.key}")
@@ -123,6 +126,8 @@ class DomainFaults:
             return False
         disks = {host.disk.state.node_id: host.disk for host in cluster.list_hosts("storage")}
         if not disks.keys() >= reports.keys():
+            return False
+        if any(map(checker.manifests.has_damaged_files, disks.values())):
             return False
         for key, stored in checker.stored.items():
             is_live = key in checker.live_objects

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.manifests.files import compute_file_digest
 from stepmark.quorum.record import FragmentId
 
 
@@ -29,9 +30,19 @@ class Disk:
     capacity_bytes: int = 1 << 30
     is_copy: bool = False
     """It is from another copy of the job."""
+    manifests: dict[bytes, bytes] = field(default_factory=dict)
 
     def create_image(self) -> "Disk":
-        return Disk(self.state, dict(self.fragments), set(self.corrupt), is_copy=self.is_copy)
+        return Disk(
+            self.state,
+            dict(self.fragments),
+            set(self.corrupt),
+            is_copy=self.is_copy,
+            manifests=dict(self.manifests),
+        )
+
+    def has_manifest(self, digest: bytes) -> bool:
+        return digest in self.manifests and compute_file_digest(self.manifests[digest]) == digest
 
     def is_intact(self, fragment: FragmentId) -> bool:
         return fragment in self.fragments and fragment not in self.corrupt

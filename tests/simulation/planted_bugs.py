@@ -18,9 +18,12 @@ from stepmark.coordinator.scheduling import formation
 from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
+from stepmark.quorum.manifests.replication import StorageSet
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord
+from stepmark.storage import manifest_store
 from stepmark.storage.machine import StorageMachine
+from stepmark.storage.manifest_replica import ManifestReplica
 from tests.simulation import sharing_model
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
@@ -172,8 +175,10 @@ def plant_unchecked_upload() -> AbstractContextManager:
 
 
 def plant_shared_base() -> AbstractContextManager:
-    return patch.object(
-        ControlRecord, "find_reusable_objects", lambda self: set(self.iterate_objects())
+    return patch.multiple(
+        ControlRecord,
+        find_reusable_objects=lambda self: set(self.iterate_objects()),
+        list_base_checkpoints=lambda self: self.checkpoints,
     )
 
 
@@ -299,11 +304,10 @@ def plant_share_without_upload() -> Iterator[None]:
 
 
 def plant_collected_share() -> AbstractContextManager:
-    def iterate_objects(original, record) -> Iterator:
-        older = tuple(replace(checkpoint, shared=()) for checkpoint in record.checkpoints[:-1])
-        return original(replace(record, checkpoints=older + record.checkpoints[-1:]))
+    def index_objects(original, objects, identities):
+        return original([stored for stored in objects if stored.key.kind != "share"], identities)
 
-    return _wrap_method(ControlRecord, "iterate_objects", iterate_objects)
+    return _wrap_method(manifest_store, "index_objects", index_objects)
 
 
 def plant_lasting_allowed_change() -> AbstractContextManager:
@@ -314,6 +318,48 @@ def plant_lasting_allowed_change() -> AbstractContextManager:
 
 def plant_lasting_request() -> AbstractContextManager:
     return patch.object(Operations, "discard_ended_requests", lambda *_: None)
+
+
+def plant_manifest_on_minority() -> AbstractContextManager:
+    """Two nodes in different domains suffice, as two of three voters did."""
+
+    def is_durable(storage, _record, holders) -> bool:
+        return len({domain for node, domain in storage.domains.items() if node in holders}) > 1
+
+    return patch.object(StorageSet, "is_durable", is_durable)
+
+
+def plant_manifest_in_one_domain() -> AbstractContextManager:
+    def is_durable(original, storage, record, holders) -> bool:
+        return original(storage, replace(record, parity_count=0), holders)
+
+    return _wrap_method(StorageSet, "is_durable", is_durable)
+
+
+def plant_unreplicated_membership() -> AbstractContextManager:
+    def release_write(proposer, nodes, updates_storage_nodes) -> None:
+        original(proposer, nodes, proposer.phase is ProposerPhase.LEADING)
+
+    original = Proposer._release_write
+    return patch.object(Proposer, "_release_write", release_write)
+
+
+def plant_deletion_without_manifest() -> AbstractContextManager:
+    """A node that lacks the catalog of a commit uses an older one."""
+
+    def find_live_objects(original, machine, record):
+        older = map(machine.manifests.find_live_objects, machine.manifests.list_complete_catalogs())
+        return original(machine, record) or next(older, None)
+
+    return _wrap_method(StorageMachine, "_find_live_objects", find_live_objects)
+
+
+def plant_unprotected_staged_files() -> AbstractContextManager:
+    def release_catalogs(original, replica, committed) -> None:
+        replica._versions = {d: v for d, v in replica._versions.items() if v <= committed}
+        original(replica, committed)
+
+    return _wrap_method(ManifestReplica, "release_catalogs", release_catalogs)
 
 
 def omit_process_ids() -> AbstractContextManager:
@@ -364,4 +410,9 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "lasting_allowed_change": plant_lasting_allowed_change,
     "lasting_request": plant_lasting_request,
     "absent_as_wiped": plant_absent_as_wiped,
+    "manifest_on_minority": plant_manifest_on_minority,
+    "manifest_in_one_domain": plant_manifest_in_one_domain,
+    "unreplicated_membership": plant_unreplicated_membership,
+    "deletion_without_manifest": plant_deletion_without_manifest,
+    "unprotected_staged_files": plant_unprotected_staged_files,
 }

@@ -18,8 +18,9 @@ from tests.simulation.event_loop import Disk, Host
 from tests.simulation.late_damage import LateDamage
 from tests.simulation.loss_faults import LossFaults, draw_fleet
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
+from tests.simulation.manifest_faults import ManifestFaults
 from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
-from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
+from tests.simulation.tolerance import can_lose_fragments, can_lose_manifests, keeps_quorum
 
 FAULT_SECONDS = 10.0
 FIRST_TWO_LEVEL_SEED = 1_000_000
@@ -48,6 +49,8 @@ NOTICE_SEEDS = range(71_000_000, 72_000_000)
 """With these seeds, many machines get SIGTERM and lose their disks. No other disk is damaged."""
 LOSS_SEEDS = range(83_000_000, 84_000_000)
 """These seeds run on 12 to 32 machines, and destroy several of them together."""
+MANIFEST_SEEDS = range(47_000_000, 48_000_000)
+"""These seeds also withhold and damage manifest files. The odd ones have uneven domains."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -134,7 +137,10 @@ def create_faulty_cluster(seed: int) -> Cluster:
             milestone_steps=rng.choice((1, 3, 7)),
         )
         settings = replace(settings, has_common_content=settings.workers > 1 and rng.random() < 0.3)
-    if seed in DOMAIN_SEEDS:
+    has_domains = seed in DOMAIN_SEEDS or seed in MANIFEST_SEEDS[1::2]
+    if seed in MANIFEST_SEEDS:
+        settings.options.update(checkpoint_steps=2, milestone_steps=rng.choice((None, 6)))
+    if has_domains:
         sizes = rng.choice(DOMAIN_SIZES)
         settings.options["checkpoint_steps"] = rng.choice((1, 2, 5))
         settings = replace(settings, storage_nodes=sum(sizes), step_count=rng.randint(40, 70))
@@ -145,7 +151,7 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in LOSS_SEEDS:
         settings, sizes = draw_fleet(settings, rng)
     cluster = Cluster(settings, seed)
-    if seed in DOMAIN_SEEDS:
+    if has_domains:
         domain_faults = DomainFaults(cluster, rng, sizes, FAULT_SECONDS)
     if seed in ARCHIVE_SEEDS:
         add_store_faults(cluster, rng)
@@ -153,7 +159,9 @@ def create_faulty_cluster(seed: int) -> Cluster:
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
     faults = RandomFaults(cluster, rng)
-    if seed in DOMAIN_SEEDS:
+    if seed in MANIFEST_SEEDS:
+        ManifestFaults(cluster, rng, FAULT_SECONDS)
+    if has_domains:
         domain_faults.has_old_image = faults.has_old_image
     if seed in LATE_DAMAGE_SEEDS:
         LateDamage(cluster, rng, FAULT_SECONDS, faults.stop_job)
@@ -279,7 +287,11 @@ class RandomFaults:
         if image is None or cluster.config.accept_bare_majority or self.has_old_image():
             return
         lost = [fragment for fragment in disk.fragments if fragment not in image.fragments]
-        if keeps_quorum(cluster, None, True) and can_lose_fragments(cluster, disk, lost):
+        if (
+            keeps_quorum(cluster, None, True)
+            and can_lose_fragments(cluster, disk, lost)
+            and can_lose_manifests(cluster, disk, image)
+        ):
             cluster.replace_disk(host, image.create_image())
             cluster.log_event("faults", "disk_rolled_back", host=host.name)
             self._rolled_back = host
@@ -390,6 +402,7 @@ class RandomFaults:
             host is not self._rolled_back
             and keeps_quorum(self._cluster, host.disk, self.has_old_image())
             and can_lose_fragments(self._cluster, host.disk, host.disk.fragments)
+            and can_lose_manifests(self._cluster, host.disk)
         )
 
     def _can_destroy(self, host: Host) -> bool:

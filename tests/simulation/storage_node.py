@@ -1,18 +1,47 @@
 """The simulated counterpart of stepmark.storage.node and its fragment server."""
 
+import errno
+
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.quorum.acceptor import AcceptorState
-from stepmark.quorum.messages import ConfirmFragments, StorageDirective
+from stepmark.quorum.messages import ConfirmFragments, ManifestContents, StorageDirective
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.machine import (
     ApplyCommit,
     PersistState,
     Relay,
+    ServeManifests,
     StorageMachine,
     VerifyFragments,
 )
+from stepmark.storage.manifest_replica import PullManifests
+from stepmark.storage.manifest_store import DeleteManifests, ManifestStore, SyncManifests
 from tests.simulation.checker import require
 from tests.simulation.network import Node
+
+
+class ManifestDirectory:
+    def __init__(self, disk, checker) -> None:
+        self._disk, self._checker = disk, checker
+
+    def list_digests(self) -> set[bytes]:
+        return set(self._disk.manifests)
+
+    def read_file(self, digest: bytes) -> bytes | None:
+        is_readable = self._disk.has_manifest(digest) and not self._disk.has_read_errors
+        return self._disk.manifests[digest] if is_readable else None
+
+    def write_files(self, files) -> None:
+        if self._disk.is_failing:
+            raise OSError(errno.EIO, "Input/output error")
+        self._disk.manifests |= files
+        if not self._disk.is_copy:
+            self._checker.manifests.observe_files(self._disk, files)
+
+    def delete_files(self, digests) -> None:
+        for digest in digests:
+            self._checker.manifests.observe_file_deletion(self._disk, digest)
+            del self._disk.manifests[digest]
 
 
 class StorageNode(Node):
@@ -27,9 +56,16 @@ class StorageNode(Node):
         self._leader: Node | None = None
         self._unsynced: AcceptorState | None = None
         self.sync_delay_seconds = 0.0
+        self._manifest_directory = ManifestDirectory(disk, cluster.checker)
+        self._manifests = ManifestStore(self._manifest_directory)
+        self._manifest_queue: list[SyncManifests | DeleteManifests] = []
+        self._pull: PullManifests | None = None
         self.call_periodically(config.retry_seconds, self._handle_tick)
 
     def handle_message(self, source, message) -> None:
+        if isinstance(message, ManifestContents) and source.role == "storage":
+            self._finish_pull(self._pull, message.contents)
+            return
         self._execute_actions(self.machine.handle_message(self.read_clock(), message), source)
         if (
             isinstance(message, StorageDirective)
@@ -47,6 +83,10 @@ class StorageNode(Node):
         super().kill()
         if self._unsynced and self.cluster.rng.random() < 0.3:
             self._write_state(self._unsynced)
+        for action in self._manifest_queue[:1]:
+            if isinstance(action, SyncManifests) and not self.disk.is_failing:
+                files = {d: c for d, c in action.files.items() if self.cluster.rng.random() < 0.3}
+                self._manifest_directory.write_files(files)
 
     def shut_down(self) -> None:
         self.kill()
@@ -102,14 +142,17 @@ class StorageNode(Node):
             self.discard_if_damaged(sorted(self.machine.unreadable))
         self._execute_actions(self.machine.handle_tick(self.read_clock()))
 
-    def _call_after_io(self, callback, *arguments, delay_seconds: float = 0.0) -> None:
+    def _call_after_io(
+        self, callback, *arguments, delay_seconds: float = 0.0, needs_sync: bool = True
+    ) -> None:
         def call_unless_hung() -> None:
             if self.disk.is_hung:
                 self.call_later(0.1, call_unless_hung)
             else:
                 callback(*arguments)
 
-        self.call_later(delay_seconds + self._draw_sync_seconds(), call_unless_hung)
+        delay_seconds += self._draw_sync_seconds() if needs_sync else 0.001
+        self.call_later(delay_seconds, call_unless_hung)
 
     def _execute_actions(self, actions, sender: Node | None = None) -> None:
         network = self.network
@@ -125,9 +168,49 @@ class StorageNode(Node):
                 case VerifyFragments():
                     self._call_after_io(self._verify_fragments, action.request, sender)
                 case ApplyCommit():
+                    if action.retired and not self.disk.is_copy:
+                        self.cluster.checker.manifests.observe_retirement(self.disk, action.retired)
                     self._call_after_io(self._delete_fragments, action.retired)
+                case SyncManifests() | DeleteManifests():
+                    self._manifest_queue.append(action)
+                    if len(self._manifest_queue) == 1:
+                        self._start_manifest_action()
+                case PullManifests():
+                    self._pull = action
+                    network.send(self, network.nodes_by_address.get(action.address), action.request)
+                    timeout = self.cluster.config.failure_timeout
+                    self.call_later(timeout, self._finish_pull, action, ())
+                case ServeManifests():
+                    self._call_after_io(
+                        self._serve_manifests, action.request, sender, needs_sync=False
+                    )
                 case Relay():
                     network.send(self, network.nodes_by_address.get(action.address), action.message)
+
+    def _start_manifest_action(self) -> None:
+        action = self._manifest_queue[0]
+        if isinstance(action, SyncManifests) and action.files:
+            self._call_after_io(self._finish_manifest_action, delay_seconds=self.sync_delay_seconds)
+        else:
+            self._call_after_io(self._finish_manifest_action, needs_sync=False)
+
+    def _finish_manifest_action(self) -> None:
+        action = self._manifest_queue.pop(0)
+        if self._manifest_queue:
+            self._start_manifest_action()
+        if isinstance(action, DeleteManifests):
+            self._manifests.delete_retired_files(action)
+        else:
+            now, result = self.read_clock(), self._manifests.sync_files(action)
+            self._execute_actions(self.machine.handle_manifests_synced(now, action, result))
+
+    def _finish_pull(self, action: PullManifests | None, contents) -> None:
+        if action and action is self._pull:
+            self._pull = None
+            self._execute_actions(self.machine.handle_manifests_pulled(self.read_clock(), contents))
+
+    def _serve_manifests(self, request, sender: Node) -> None:
+        self.network.send(self, sender, self._manifests.read_files(request))
 
     def _verify_fragments(self, request: ConfirmFragments, sender: Node) -> None:
         attempt = (request.generation, request.attempt)

@@ -9,13 +9,15 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
+from unittest.mock import patch
 
 import xxhash
 
+from stepmark.quorum.manifests import catalog
 from tests.simulation.checker import Violation
 from tests.simulation.cluster import Event
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.random_faults import create_faulty_cluster
+from tests.simulation.random_faults import MANIFEST_SEEDS, create_faulty_cluster
 
 END_TIMEOUT_SECONDS = 400.0
 
@@ -33,7 +35,10 @@ class Result:
 
 def run_seed(seed: int, planted_bug: str | None = None) -> Result:
     start_time, error = time.process_time(), None
-    with PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext():
+    with (
+        PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext(),
+        patch.object(catalog, "MIN_OVERLAID_BYTES", 0) if seed in MANIFEST_SEEDS else nullcontext(),
+    ):
         cluster = create_faulty_cluster(seed)
         cluster.log_event("simulator", "settings", **vars(cluster.settings))
         try:

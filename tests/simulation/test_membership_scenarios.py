@@ -187,7 +187,9 @@ def test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded()
     assert checker.max_record_bytes < 2500
     assert len(checker.newest.timeline) < 8000
     assert max(fragment_counts) < 30
-    assert max(object_counts) - object_counts[0] < 80
+    # A sample during a compaction has about 90 more objects than one just after it.
+    assert min(object_counts[-10:]) - object_counts[0] < 40
+    assert max(object_counts) - max(object_counts[:10]) < 80
     assert max(total_counts[15:]) - max(total_counts[:15]) < 80
 
 

@@ -14,12 +14,14 @@ from tests.simulation import test_election_scenarios as elections
 from tests.simulation import test_late_damage_scenarios as late_damage
 from tests.simulation import test_launch_scenarios as launches
 from tests.simulation import test_local_snapshot_scenarios as local_sets
+from tests.simulation import test_manifest_scenarios as manifests
 from tests.simulation import test_overlap_scenarios as overlap
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation import test_sharing_scenarios as sharing
 from tests.simulation.checker import Violation
 from tests.simulation.disk_faults import DISK_FAULT_KINDS
 from tests.simulation.machine_faults import MACHINE_FAULT_KINDS
+from tests.simulation.manifest_faults import MANIFEST_FAULT_KINDS
 from tests.simulation.planted_bugs import PLANTED_BUGS, omit_process_ids
 from tests.simulation.random_faults import (
     ARCHIVE_SEEDS,
@@ -31,6 +33,7 @@ from tests.simulation.random_faults import (
     GATED_SEEDS,
     LATE_DAMAGE_SEEDS,
     LOSS_SEEDS,
+    MANIFEST_SEEDS,
     MOVING_SEEDS,
     NOTICE_SEEDS,
     SHARING_SEEDS,
@@ -136,6 +139,26 @@ DETECTING_SCENARIOS = {
         "liveness",
     ),
     "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "newest"),
+    "manifest_on_minority": (
+        manifests.test_six_of_twelve_storage_nodes_commit_no_checkpoint_although_they_have_every_vote,
+        "majority",
+    ),
+    "manifest_in_one_domain": (
+        manifests.test_majority_in_one_domain_commits_no_checkpoint,
+        "majority",
+    ),
+    "unreplicated_membership": (
+        manifests.test_new_nodes_are_listed_once_a_majority_of_the_new_list_has_every_manifest,
+        "majority",
+    ),
+    "deletion_without_manifest": (
+        manifests.test_node_without_the_manifests_deletes_nothing,
+        "collection",
+    ),
+    "unprotected_staged_files": (
+        manifests.test_node_that_applies_a_commit_late_keeps_newer_files,
+        "collection",
+    ),
 }
 
 
@@ -242,6 +265,12 @@ def test_job_survives_the_machines_that_lose_their_disks_after_a_notice():
     events = [event for result in results for event in result.events]
     assert {"drain", "relaunch"} <= {event.name for event in events}
     assert {event.fields["has_exited"] for event in events if event.name == "reclaimed"} == {True}
+
+
+def test_job_keeps_every_promise_while_manifest_files_are_withheld_and_damaged():
+    results = [run_seed(seed) for seed in MANIFEST_SEEDS[: SEEDS_PER_TEST // 3]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    assert set(MANIFEST_FAULT_KINDS) <= {e.name for result in results for e in result.events}
 
 
 def test_empty_disks_do_not_decide_which_history_is_the_jobs():

@@ -1,6 +1,7 @@
 """Which permanent losses the system promises to survive.
 
 - Every uploaded object that no commit has retired keeps data_count fragments.
+- Every manifest file that is live, or is being proposed, keeps a copy.
 - Each voter set that is in force, or is being prepared, keeps a majority of its disks.
 - At most one disk is an old image that no leader has confirmed yet, and meanwhile each voter set
   keeps the larger quorum of unconfirmed nodes, or has witnesses and keeps all of them.
@@ -37,6 +38,22 @@ def can_lose_fragments(cluster: Cluster, disk: Disk, fragments: Collection[Fragm
         if remaining_count < stored.data_count:
             return False
     return True
+
+
+def list_needed_manifests(cluster: Cluster) -> set[bytes]:
+    checker = cluster.checker
+    needed = [d for v, d in checker.manifests.digests.items() if v >= checker.newest.version]
+    proposers = (node.machine.proposer for node in cluster.list_nodes("coordinator"))
+    return set().union(*needed, *(p.catalog.files for p in proposers if p.pending))
+
+
+def can_lose_manifests(cluster: Cluster, disk: Disk, image: Disk | None = None) -> bool:
+    others = [other for other in (*_index_disks(cluster).values(), image) if other is not disk]
+    return all(
+        any(other and other.has_manifest(digest) for other in others)
+        for digest in list_needed_manifests(cluster)
+        if disk.has_manifest(digest)
+    )
 
 
 def _list_electorates(cluster: Cluster) -> list[Electorate]:

@@ -19,8 +19,6 @@ from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import ControlRecord
-from stepmark.quorum.record_size import can_retain
 from stepmark.quorum.tolerance import Tolerance
 from stepmark.reader.job import Job
 from stepmark.reader.verify import check_checkpoint_readable
@@ -138,9 +136,7 @@ def pin_checkpoint(
     timeout: Timeout = 60.0,
 ) -> None:
     """Retain a checkpoint until it is unpinned."""
-    (view := job.get_view()).find_checkpoint(step)
-    if not remove:
-        _check_pin(view.record, step)
+    job.get_view().find_checkpoint(step)
     _edit_record(job, Command("unpin" if remove else "pin", step), timeout)
     print(f"{'unpinned' if remove else 'pinned'} the checkpoint of step {step}")
 
@@ -232,14 +228,6 @@ def _repeat_until(
     return status
 
 
-def _check_pin(record: ControlRecord, step: int) -> None:
-    if not can_retain(record, step):
-        raise UsageError(
-            f"cannot pin step {step}: the control record has no room for another checkpoint; "
-            "release a pin or a milestone with --remove, or lower --keep-checkpoints"
-        )
-
-
 def _edit_record(job: Job, command: Command, timeout: float) -> None:
     """An edit needs a quorum, so the storage nodes of a local job that has ended are started.
 
@@ -252,8 +240,6 @@ def _edit_record(job: Job, command: Command, timeout: float) -> None:
         if command.edit_id in view.record.edit_ids:
             return True
         view.find_checkpoint(command.step)  # Raises if the job has meanwhile deleted it.
-        if command.action == "pin":
-            _check_pin(view.record, command.step)
         return False
 
     def add_previous_edit(edit: Command) -> Command:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.checkpoint.placement import count_domains
 from stepmark.coordinator.copied_disks import CopiedDisks
 from stepmark.coordinator.live_timeline import import_timeline
+from stepmark.coordinator.manifest_status import describe_manifest_wait
 from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.unrecoverable import UnrecoverableState
 from stepmark.protocol.archive import create_origin_state
@@ -131,7 +132,7 @@ class Campaign:
             return f"waiting for a quorum of storage nodes; {describe_disk_errors(errors)}"
         is_behind = record.version.sequence < self._proposer.minimum_sequence
         if self._proposer.has_quorum(record, nodes) and not is_behind:
-            return ""
+            return describe_manifest_wait(proposer, record, nodes)
         names = join_names(record.node_names[node] for node in record.get_members() - nodes.keys())
         if is_behind:
             return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"

@@ -142,7 +142,7 @@ def _choose_delta_bases(record: ControlRecord, storage: StorageMap) -> dict[int,
     reusable = record.find_reusable_objects()
     return {
         rank: part.base
-        for checkpoint in record.checkpoints
+        for checkpoint in record.list_base_checkpoints()
         for rank, part in enumerate(checkpoint.parts)
         if part.base in reusable and storage.may_reuse(part.base)
     }
@@ -156,7 +156,7 @@ def _add_share_bases(inputs: DirectiveInputs) -> Mapping[int, SharingPlan]:
     reusable = inputs.record.find_reusable_objects()
     bases: dict[tuple[int, int | None], StoredObject] = {
         (content_index, share_index): share.base
-        for checkpoint in inputs.record.checkpoints
+        for checkpoint in inputs.record.list_base_checkpoints()
         for content_index, content in enumerate(checkpoint.shared)
         for share_index, share in enumerate(content)
         if share.base in reusable and inputs.storage.may_reuse(share.base)

@@ -304,9 +304,13 @@ class Drains:
 
 
 def list_needed_nodes(record: ControlRecord, storage: StorageMap) -> set[int]:
-    """Return the witnesses, and the nodes that hold a fragment of a recoverable object."""
+    """Return the witnesses, and the nodes that hold a fragment of a recoverable object.
+
+    Also return each listed node without a vote, on which the manifest files may still depend.
+    """
+    needed = {*record.storage_nodes}.difference(record.voters).union(record.witnesses)
     recoverable = (stored for stored in record.iterate_objects() if not storage.is_lost(stored))
-    return {node for stored in recoverable for node in stored.holders}.union(record.witnesses)
+    return needed.union(node for stored in recoverable for node in stored.holders)
 
 
 def should_yield_leadership(context: CoordinatorContext, drains: Iterable[Drain]) -> bool:

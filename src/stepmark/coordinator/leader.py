@@ -115,6 +115,11 @@ class Leader:
         """
         return self._outcome_client_ids if self.get_outcome() else ()
 
+    def compute_manifest_redundancy(self, domains: dict[int, str]) -> int:
+        """Return how many domains can be lost with every file left. domains omits bad nodes."""
+        holders = self._proposer.find_manifest_holders(self._context.registry.storage)
+        return len({domains[node] for node in holders if node in domains}) - 1
+
     def handle_confirmation(self, reply: FragmentsConfirmed) -> bool:
         """Return whether the reply calls for a decision before the next tick."""
         attempt = self._get_committer().attempt
@@ -182,6 +187,8 @@ class Leader:
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
         leaving = plan.signalled_nodes if plan.has_deadline else frozenset()
+        nodes = self._membership.choose_storage_nodes(record, registry.storage, plan)
+        self._proposer.storage_set = nodes
         self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent, leaving)
 
     def _keep_served_outcome(self) -> None:
@@ -429,7 +436,7 @@ class Leader:
         is_changed = record is not self.record or self.recorder.needs_write(record)
         leased_steps = () if outcome else tuple(sorted(self._context.leases.list_steps()))
         is_changed |= not set(leased_steps).issubset(record.leased_steps)
-        if not (is_changed or has_garbage or proposer.needs_confirming_write(nodes)):
+        if not (is_changed or has_garbage or proposer.needs_write(nodes)):
             return
         is_ending = outcome is not None or self._context.info.process_id in self.draining
         record = self.recorder.update_record(record, is_ending)

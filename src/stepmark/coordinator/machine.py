@@ -37,12 +37,20 @@ from stepmark.protocol.control import (
     RecordReply,
 )
 from stepmark.protocol.timeline_builder import add_failure_history
-from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent, StorageReport
+from stepmark.quorum.messages import (
+    FragmentsConfirmed,
+    ManifestContents,
+    NodeInfo,
+    ReadManifests,
+    RecordContent,
+    StorageReport,
+)
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import ControlRecord
 
-CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
+CoordinatorMessage = (
+    Report | RecordContent | ReadManifests | ManifestContents | FragmentsConfirmed | Command
+)
 LEASE_SECONDS = 15.0
 
 
@@ -113,6 +121,8 @@ class CoordinatorMachine:
             case RecordContent():
                 if not self._committed_outcome.handle_content(message):
                     self.proposer.handle_content(message)
+            case ReadManifests() | ManifestContents():
+                self.proposer.handle_manifest_message(message)
             case FragmentsConfirmed():
                 return self.leader is not None and self.leader.handle_confirmation(message)
             case Command() if message.job_id not in (0, self.registry.job_id):
@@ -201,7 +211,7 @@ class CoordinatorMachine:
             )
         holders = leader.storage.resolve_holders(record, record.node_names)
         return RecordReply(
-            encode_envelope(record),
+            self.proposer.encode_committed_record(),
             holders,
             self._has_quorum(now),
             self.proposer.coordinators,

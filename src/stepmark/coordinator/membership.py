@@ -9,8 +9,10 @@ from stepmark.coordinator.checkpoint.holder_groups import update_holder_groups
 from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.voters import VoterSelection, are_witnesses_useful, choose_witnesses
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
+from stepmark.quorum.compat.storage_nodes import list_storage_nodes
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.identities import find_successors
+from stepmark.quorum.manifests.replication import StorageSet
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Location, has_majority
 from stepmark.quorum.tolerance import update_parity_count
@@ -44,6 +46,21 @@ class Membership:
             if now - time < self._grace_seconds and node not in wiped
         }
         self.recently_absent = frozenset(self._recently_unavailable - nodes.keys())
+
+    def choose_storage_nodes(
+        self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan
+    ) -> StorageSet:
+        """A listed node stays until it drains, is wiped or has long been unavailable."""
+        domains = {
+            node: record.get_location(node).failure_domain
+            for node in self._recently_unavailable.intersection(list_storage_nodes(record))
+        }
+        for node, report in nodes.items():
+            if report.info.process_id in drains.process_ids:
+                domains.pop(node, None)
+            elif report.disk_is_healthy and not report.is_witness:
+                domains[node] = report.info.failure_domain
+        return StorageSet(domains)
 
     def update_record(
         self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan, is_ending: bool

@@ -14,7 +14,6 @@ from stepmark.coordinator.registry import Registry
 from stepmark.protocol.control import Command, CoordinatorReport
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Drain, Outcome
-from stepmark.quorum.record_size import can_retain
 
 EDIT_ACTIONS = ("pin", "unpin", "rollback")
 MAX_RECORDED_EDITS = 32
@@ -116,8 +115,6 @@ class Operations:
             return record
         steps = [checkpoint.step for checkpoint in record.checkpoints]
         if edit.step not in steps or edit.edit_id in record.edit_ids:
-            return record
-        if edit.action == "pin" and not can_retain(record, edit.step):
             return record
         index = steps.index(edit.step)
         if edit.action != "rollback":

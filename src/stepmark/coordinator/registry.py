@@ -315,6 +315,7 @@ def _get_availability(report: StorageReport) -> tuple[object, ...]:
         report.unreadable_keys,
         report.refuses_fragments,
         report.wiped_fragments,
+        report.is_catching_up,
     )
 
 
@@ -325,6 +326,7 @@ def _get_vote(report: StorageReport) -> tuple[object, ...]:
         report.probe,
         report.leader_is_silent,
         report.has_committed_outcome,
+        report.catalogs,
     )
 
 

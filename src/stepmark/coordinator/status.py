@@ -224,4 +224,5 @@ def _compute_redundancy(context: CoordinatorContext, leader: Leader) -> int | No
     }
     electorates = leader.record.list_electorates()
     voter_redundancy = min(compute_quorum_redundancy(e, domains) for e in electorates)
-    return min(leader.rewrites.redundancy, max(0, voter_redundancy))  # Negative means unreadable.
+    redundancy = min(voter_redundancy, leader.compute_manifest_redundancy(domains))
+    return min(leader.rewrites.redundancy, max(0, redundancy))  # Negative means unreadable.

@@ -1,6 +1,9 @@
 """Messages between coordinators and storage nodes. Any may be lost, repeated or reordered."""
 
+from collections.abc import Callable, Iterable
+
 from msgspec import Struct
+from msgspec.structs import replace
 
 from stepmark.quorum.lineage import NO_LINEAGE, Lineage
 from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, StoredObject, Version
@@ -71,6 +74,12 @@ class StorageReport(Struct, frozen=True, tag=True):
     process_ids: tuple[int, ...] = ()
     confirmed_sequence: int | None = None
     """Both are those of AcceptorState until the process is confirmed."""
+    catalogs: tuple[bytes, ...] = ()
+    """The digests of the recent catalogs of which the node has synced every file."""
+    is_catching_up: bool = False
+    """The process has not yet compared its fragments with the manifests of a commit."""
+    received: Version = NO_VERSION
+    """The record that the node is syncing, or `accepted`. It is no vote: it prevents a resend."""
 
     @property
     def has_stored_process_id(self) -> bool:
@@ -84,6 +93,17 @@ class StorageReport(Struct, frozen=True, tag=True):
     def is_confirmed_for(self, job_id: int) -> bool:
         """Whether the process is known not to run on an old disk image of job_id."""
         return self.confirmed or self.founded_job_id == job_id
+
+
+class CatalogOffer(Struct, frozen=True, array_like=True):
+    """Asks a node to hold the files of the catalog that the record of `version` names."""
+
+    version: Version
+    digest: bytes
+    source: Address | None = None
+    """A peer that has them."""
+    is_direct: bool = False
+    """The node may request them from the sender."""
 
 
 class StorageDirective(Struct, frozen=True, tag=True):
@@ -101,6 +121,7 @@ class StorageDirective(Struct, frozen=True, tag=True):
     coordinators: tuple[Address, ...] = ()
     founder_process_id: int = 0
     """The recipient, while no node has been sent a record of job_id."""
+    offer: CatalogOffer | None = None
 
 
 class WriteRecord(Struct, frozen=True, tag=True):
@@ -112,6 +133,28 @@ class WriteRecord(Struct, frozen=True, tag=True):
     committed: Version
     encoded_record: bytes
     relay_targets: tuple[Address, ...] = ()
+
+
+class WriteManifests(Struct, frozen=True, tag=True):
+    """Gives a node the new files of a catalog, and asks it to pass them on to relay_targets."""
+
+    job_id: int
+    offer: CatalogOffer
+    contents: tuple[bytes, ...]
+    relay_targets: tuple[Address, ...] = ()
+
+
+class ReadManifests(Struct, frozen=True, tag=True):
+    job_id: int
+    digests: tuple[bytes, ...]
+    process_id: int = 0
+    """Of a storage node that asks the leader."""
+
+
+class ManifestContents(Struct, frozen=True, tag=True):
+    """The first batch of the requested files that the sender has."""
+
+    contents: tuple[bytes, ...]
 
 
 class ReadRecord(Struct, frozen=True, tag=True):
@@ -150,7 +193,15 @@ class FragmentsConfirmed(Struct, frozen=True, tag=True):
     """How long the check has taken, without the pauses of the node's process."""
 
 
-MessageToStorage = StorageDirective | WriteRecord | ReadRecord | ConfirmFragments
+RelayedWrite = WriteRecord | WriteManifests
+MessageToStorage = (
+    StorageDirective
+    | RelayedWrite
+    | ReadRecord
+    | ReadManifests
+    | ManifestContents
+    | ConfirmFragments
+)
 RELAY_FAN_OUT = 16
 
 
@@ -158,3 +209,16 @@ def split_relay_targets(targets: tuple[Address, ...]) -> list[slice]:
     """Split targets into at most RELAY_FAN_OUT groups. The first of a group relays to the rest."""
     size = max(1, -(-len(targets) // RELAY_FAN_OUT))
     return [slice(start, start + size) for start in range(0, len(targets), size)]
+
+
+def send_through_tree(
+    send: Callable[[int, object], None], write: RelayedWrite, reports: Iterable[StorageReport]
+) -> None:
+    """A write grows with the cluster, so a copy for each node would be quadratic.
+
+    Witnesses have no port, and are left out.
+    """
+    targets = sorted((r for r in reports if not r.is_witness), key=lambda r: r.info.name)
+    addresses = tuple(report.info.address for report in targets)
+    for group in split_relay_targets(addresses):
+        send(targets[group][0].info.process_id, replace(write, relay_targets=addresses[group][1:]))

@@ -3,6 +3,8 @@
 An election has two rounds. The first collects promises. The second, a probe, shows that a
 quorum of the same processes still held them at one instant; otherwise a node could forget its
 promise with an old disk image while the election is still collecting the others.
+
+A record with new manifest files is *staged*: no node is sent it until those files are durable.
 """
 
 import enum
@@ -13,15 +15,25 @@ from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
-from stepmark.quorum.identities import has_other_name, update_process_ids
+from stepmark.quorum.identities import has_other_name, update_node_names, update_process_ids
 from stepmark.quorum.lineage import create_lineage
+from stepmark.quorum.manifests.catalog import EMPTY_CATALOG, build_catalog
+from stepmark.quorum.manifests.download import CatalogDownload
+from stepmark.quorum.manifests.files import BATCH_BYTES, take_batch
+from stepmark.quorum.manifests.replication import (
+    ManifestReplication,
+    StorageSet,
+    find_catalog_holders,
+)
 from stepmark.quorum.messages import (
+    ManifestContents,
+    ReadManifests,
     ReadRecord,
     RecordContent,
     StorageDirective,
     StorageReport,
     WriteRecord,
-    split_relay_targets,
+    send_through_tree,
 )
 from stepmark.quorum.patches import create_patch
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Version, has_majority, has_quorum
@@ -31,6 +43,8 @@ from stepmark.transport.sockets import Address
 LiveNodes = Mapping[int, StorageReport]
 MAX_PROBE_MESSAGES_PER_SECOND = 4000
 """Of the probes for commands, which share a round."""
+MIN_STAGING_RETRIES = 6
+"""A staged record is not abandoned for this many retry intervals, which is one failure timeout."""
 
 
 class ProposerPhase(enum.Enum):
@@ -47,7 +61,10 @@ class Proposer:
         self.phase = ProposerPhase.STANDBY
         self.generation = 0
         self.known: ControlRecord | None = None
-        """The highest record seen, committed or not. Before creation, the initial record."""
+        """The highest record seen, committed or not. Before creation, the initial record.
+
+        Unlike `committed` and `pending`, it is in its replicated form.
+        """
         self.committed: ControlRecord | None = None
         """The newest record that this process has committed."""
         self.pending: ControlRecord | None = None
@@ -57,6 +74,18 @@ class Proposer:
         """The highest commit that an agent has seen. An election may not end below it."""
         self.accept_bare_majority = False
         self.coordinators: tuple[Address, ...] = ()
+        self.storage_set = StorageSet({})
+        """The leader keeps it current."""
+        self.catalog = EMPTY_CATALOG
+        """The manifest files of the last record that this process has proposed."""
+        self._committed_digest = b""
+        self._record_for_readers: ControlRecord | None = None
+        self.download = CatalogDownload(retry_seconds, send)
+        self._replication = ManifestReplication(retry_seconds, send)
+        self._staged_storage: StorageSet | None = None
+        """While `pending` is staged: the nodes of storage_set that were live at its proposal."""
+        self._staging_time: float | None = None
+        self._is_staging_overdue = False
         self._id = coordinator_id
         self._proof_sequence = 0
         self._retry_seconds = retry_seconds
@@ -66,7 +95,8 @@ class Proposer:
         self._requested_probe = self._leader_probe = 0
         self._next_leader_probe_time = self._probe_time = self._read_time = float("-inf")
         self._encoded_record = self._patch = b""
-        """Both hold `known`."""
+        self._encoded_version = NO_VERSION
+        """Of the record that both hold."""
         self._base_versions: tuple[Version, ...] = ()
         """The base of the patch, and then that of the previous write's patch."""
         self._confirming: set[int] = set()
@@ -84,6 +114,18 @@ class Proposer:
             with suppress(CorruptionError):  # The next request goes to another holder.
                 self.known = decode_envelope(content.encoded_record, ControlRecord)
                 self._encoded_record, self._base_versions = content.encoded_record, ()
+                self._encoded_version = self.known.version
+
+    def handle_manifest_message(self, message: ReadManifests | ManifestContents) -> None:
+        if isinstance(message, ManifestContents):
+            self.download.handle_contents(message)
+        elif self.phase is not ProposerPhase.STANDBY:
+            contents = take_batch(map(self.catalog.files.get, message.digests))
+            self._send(message.process_id, ManifestContents(contents))
+
+    def encode_committed_record(self) -> bytes:
+        """For a reader, which fetches the files of a large catalog from the storage nodes."""
+        return encode_envelope(self._record_for_readers)
 
     def fetch_highest_record(self, now: float, nodes: LiveNodes) -> ControlRecord | None:
         """Return the highest record that nodes hold, or request it and return None."""
@@ -138,7 +180,8 @@ class Proposer:
 
     def _enter_phase(self, phase: ProposerPhase) -> None:
         self.phase = phase
-        self.pending = None
+        self.pending = self._staged_storage = None
+        self.download.reset_progress()
         self._probe_rounds.clear()
         self._probe_time = self._read_time = float("-inf")
         self._confirmable = {}
@@ -165,7 +208,27 @@ class Proposer:
         if self.phase is not ProposerPhase.LEADING or self.pending or not self.committed:
             raise RuntimeError(f"propose called in phase={self.phase} or during a write")
         version = Version(self.generation, self.committed.version.sequence + 1)
-        self._start_write(replace(record, version=version), nodes)
+        record, previous = replace(record, version=version), self.catalog
+        self.catalog = build_catalog(record, previous)
+        self._start_write(record, nodes)
+        if self.catalog is previous:
+            self._release_write(nodes, self._is_catalog_durable(record, self.storage_set, nodes))
+            return
+        live = {node: domain for node, domain in self.storage_set.domains.items() if node in nodes}
+        self._staged_storage, self._staging_time = StorageSet(live), None
+        self._is_staging_overdue = False
+        self._replication.push_files(record, self.catalog, previous, self._list_followers(nodes))
+
+    def find_manifest_holders(self, nodes: LiveNodes) -> set[int]:
+        """Return the storage nodes that have every manifest file of `committed`."""
+        return find_catalog_holders(self._committed_digest, self.generation, nodes)
+
+    def list_awaited_nodes(self, nodes: LiveNodes) -> list[int]:
+        """Return the nodes that lack the files of a record that has long been staged."""
+        if not (self.pending and self._staged_storage and self._is_staging_overdue):
+            return []
+        holders = find_catalog_holders(self.catalog.digest, self.generation, nodes)
+        return [node for node in self.storage_set.list_nodes(self.pending) if node not in holders]
 
     def require_proof(self) -> None:
         """Another coordinator may have taken over. Only a write that starts now rules that out."""
@@ -192,19 +255,37 @@ class Proposer:
         record = self.committed if self.phase is ProposerPhase.LEADING else None
         return record is not None and self.has_quorum(record, followers)
 
-    def needs_confirming_write(self, nodes: LiveNodes) -> bool:
+    def needs_write(self, nodes: LiveNodes) -> bool:
+        """Whether the leader should propose a record although it has changed nothing."""
+        return self._needs_confirming_write(nodes) or self._needs_storage_write(nodes)
+
+    def _needs_confirming_write(self, nodes: LiveNodes) -> bool:
         return not (
             self.is_proven() and self._get_unconfirmed_processes(nodes) <= self._confirmable.keys()
         )
+
+    def _needs_storage_write(self, nodes: LiveNodes) -> bool:
+        """Whether a write would move manifests into files, or update `storage_nodes`."""
+        if (record := self.committed) is None or record.outcome:
+            return False
+        if record.checkpoints and not self.catalog.digest:
+            return True
+        is_changed = self.storage_set.list_nodes(record) != record.storage_nodes
+        return is_changed and self._is_catalog_durable(record, self.storage_set, nodes)
 
     def handle_reports(self, now: float, nodes: LiveNodes) -> None:
         """Act on the latest reports of the live nodes."""
         if self.phase is ProposerPhase.ELECTING:
             self._advance_election(now, nodes)
-        if record := self.pending:
+        if self._staged_storage:
+            self._advance_staging(now, self._staged_storage, nodes)
+        elif record := self.pending:
             acceptors = {node: r for node, r in nodes.items() if r.accepted == record.version}
             if self.has_quorum(record, acceptors):
                 self.committed, self.pending = record, None
+                self._committed_digest = self.catalog.digest
+                is_small = sum(map(len, self.catalog.files.values())) <= BATCH_BYTES
+                self._record_for_readers = record if is_small else self.known
                 self._confirmable = {
                     key: self._confirmable.get(key, record.version) for key in self._confirming
                 }
@@ -217,16 +298,45 @@ class Proposer:
         """Send whatever is new, and repeat what is unanswered. Silent nodes get nothing."""
         if self.phase is ProposerPhase.STANDBY or self.known is None:
             return
-        followers = {n: r for n, r in nodes.items() if r.promised_generation <= self.generation}
+        followers = self._list_followers(nodes)
         leading = self.phase is ProposerPhase.LEADING
         committed = self.committed.version if leading and self.committed else NO_VERSION
         is_requested = self._requested_probe > self._leader_probe
         if leading and is_requested and now >= self._next_leader_probe_time:
             self._leader_probe = self._probe = self._probe + 1
             self._next_leader_probe_time = now + len(nodes) / MAX_PROBE_MESSAGES_PER_SECOND
+        is_elected = self.phase is not ProposerPhase.ELECTING
+        catalog = self.catalog if is_elected else EMPTY_CATALOG
+        self._replication.observe_nodes(now, self.known, catalog, followers)
         self._send_directives(now, followers, self.known, committed)
-        if self.phase is not ProposerPhase.ELECTING:
+        if is_elected and not self._staged_storage:
             self._send_writes(now, followers, self.known, committed)
+
+    def _list_followers(self, nodes: LiveNodes) -> LiveNodes:
+        return {n: r for n, r in nodes.items() if r.promised_generation <= self.generation}
+
+    def _is_catalog_durable(
+        self, record: ControlRecord, storage: StorageSet, nodes: LiveNodes
+    ) -> bool:
+        holders = find_catalog_holders(self.catalog.digest, self.generation, nodes)
+        return storage.is_durable(record, holders)
+
+    def _advance_staging(self, now: float, staged: StorageSet, nodes: LiveNodes) -> None:
+        """A node that has left since the proposal may have taken the record's new fragments along.
+
+        So it still counts. If only its removal gives a majority, a new generation drops the record.
+        """
+        assert self.pending
+        if self._staging_time is None:
+            self._staging_time = now
+        timeout = MIN_STAGING_RETRIES * self._retry_seconds
+        self._is_staging_overdue = now - self._staging_time > timeout
+        storage = StorageSet({**staged.domains, **self.storage_set.domains})
+        if self._is_catalog_durable(self.pending, self.storage_set, nodes):
+            if self._is_catalog_durable(self.pending, storage, nodes):
+                self._release_write(nodes, updates_storage_nodes=True)
+            elif self._is_staging_overdue:
+                self.start_generation(self.generation + 1)
 
     def _has_confirmed_quorum(self, record: ControlRecord, nodes: LiveNodes) -> bool:
         return has_quorum(record, {node: report.confirmed for node, report in nodes.items()})
@@ -248,7 +358,9 @@ class Proposer:
             or not self.has_quorum(record, electors)
         ):
             return
-        for probe, process_ids in self._probe_rounds:
+        catalog = self.download.fetch_catalog(now, record, self.catalog, nodes)
+        self.catalog = catalog or self.catalog
+        for probe, process_ids in self._probe_rounds if catalog else ():
             stable_nodes = {
                 node: report
                 for node, report in electors.items()
@@ -267,7 +379,9 @@ class Proposer:
     def _write_back(self, record: ControlRecord, nodes: LiveNodes) -> None:
         self.phase = ProposerPhase.WRITING_BACK
         version = Version(self.generation, record.version.sequence)
-        self._start_write(replace(record, version=version, next_attempt=0, open_attempts=()), nodes)
+        record = replace(record, version=version, next_attempt=0, open_attempts=())
+        self._start_write(self.catalog.resolve_record(record), nodes)
+        self._release_write(nodes, updates_storage_nodes=False)
 
     def _start_write(self, record: ControlRecord, nodes: LiveNodes) -> None:
         # A commit that began after a process started shows that the process has forgotten no
@@ -282,14 +396,29 @@ class Proposer:
             if self._is_follower(report)
             or (report.confirmed and node not in record.member_process_ids)
         }
-        record = update_process_ids(record, recorded)
-        base, self._encoded_record = self._encoded_record, encode_envelope(record)
-        if base and self.known and self.known.version != NO_VERSION:
+        self.pending = update_process_ids(record, recorded)
+        self.known = self.catalog.create_replicated_record(self.pending)
+
+    def _release_write(self, nodes: LiveNodes, updates_storage_nodes: bool) -> None:
+        """Let the next send_messages transmit `pending`."""
+        assert self.pending
+        record, self._staged_storage = self.pending, None
+        node_ids = self.storage_set.list_nodes(record)
+        if updates_storage_nodes and self.committed and node_ids != record.storage_nodes:
+            record = replace(
+                record,
+                storage_nodes=node_ids,
+                node_names=self.committed.node_names | record.node_names,
+                node_locations=self.committed.node_locations | record.node_locations,
+            )
+            record = update_node_names(record, nodes)
+        base, base_version = self._encoded_record, self._encoded_version
+        self.pending, self.known = record, self.catalog.create_replicated_record(record)
+        self._encoded_record = encode_envelope(self.known)
+        if base:
             self._patch = create_patch(base, self._encoded_record)
-            self._base_versions = (self.known.version, *self._base_versions[:1])
-        else:
-            self._base_versions = ()
-        self.known = self.pending = record
+            self._base_versions = (base_version, *self._base_versions[:1])
+        self._encoded_version = record.version
         self._is_first_transmission = True
 
     def _get_unconfirmed_processes(self, nodes: LiveNodes) -> set[int]:
@@ -323,7 +452,8 @@ class Proposer:
                 directive = replace(common, founder_process_id=process_id)
             sent = previously_sent.get(process_id)
             if sent is None or sent[1] != directive or now - sent[0] >= self._retry_seconds:
-                self._send(process_id, directive)
+                offer = self._replication.create_offer(report)
+                self._send(process_id, replace(directive, offer=offer) if offer else directive)
                 sent = (now, directive)
             self._directives_sent[process_id] = sent
 
@@ -349,20 +479,25 @@ class Proposer:
             self._send_through_tree(now, replace(write, encoded_record=self._patch), patchable)
             others = [r for r in behind if r.accepted not in self._base_versions]
             self._send_through_tree(now, write, others)
+        self._repeat_writes(now, write, behind)
+
+    def _repeat_writes(self, now: float, write: WriteRecord, behind: list[StorageReport]) -> None:
+        """A relay that has the record is no longer behind, so the next round has other relays."""
+        due = []
         for report in behind:
             sent = self._writes_sent.get(report.info.process_id)
-            if sent is None or now - sent[0] >= self._retry_seconds:
+            is_due = sent is None or now - sent[0] >= self._retry_seconds
+            if is_due and report.received < write.version:
                 self._writes_sent[report.info.process_id] = (now, report.accepted)
-                self._send(report.info.process_id, write)
+                due.append(report)
+                if report.is_witness:
+                    self._send(report.info.process_id, write)
+        send_through_tree(self._send, write, due)
 
     def _send_through_tree(
         self, now: float, write: WriteRecord, reports: list[StorageReport]
     ) -> None:
-        """Sending n parts to n nodes is quadratic, so the nodes relay the first transmission."""
-        targets = sorted((r for r in reports if not r.is_witness), key=lambda r: r.info.name)
-        addresses = tuple(report.info.address for report in targets)
-        for group in split_relay_targets(addresses):
-            relayed = replace(write, relay_targets=addresses[group][1:])
-            self._send(targets[group][0].info.process_id, relayed)
-        for report in targets:
-            self._writes_sent.setdefault(report.info.process_id, (now, report.accepted))
+        send_through_tree(self._send, write, reports)
+        for report in reports:
+            if not report.is_witness:
+                self._writes_sent.setdefault(report.info.process_id, (now, report.accepted))

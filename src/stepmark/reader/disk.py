@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from stepmark.parts.messages import Refusal, RefusedError
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import ControlRecord, FragmentId, has_majority, has_quorum
+from stepmark.reader.manifests import MissingManifestError, RecordResolver, read_from_directory
 from stepmark.reader.run_directory import list_storage_directories, list_witness_directories
 from stepmark.storage.control_files import read_committed_record, read_state
 from stepmark.storage.fragment_store import open_fragment
@@ -62,8 +63,24 @@ def _list_possible_acceptors(record: ControlRecord, states: Iterable[AcceptorSta
     return record.get_members() - {s.node_id for s in states if s.accepted < record.version}
 
 
-def find_committed_record(run_dir: Path) -> ControlRecord | None:
-    """Return the newest record that the files prove to be committed."""
+def find_committed_record(
+    run_dir: Path, resolver: RecordResolver | None = None
+) -> ControlRecord | None:
+    """Return the newest record that the files prove to be committed, in its resolved form."""
+    resolver = resolver or RecordResolver()
+    sources = [partial(read_from_directory, path) for path in list_storage_directories(run_dir)]
+    failed_version = None
+    while record := _find_replicated_record(run_dir):
+        try:
+            return resolver.resolve_record(record, sources)
+        except MissingManifestError:
+            if record.version == failed_version:
+                raise
+            failed_version = record.version
+    return None
+
+
+def _find_replicated_record(run_dir: Path) -> ControlRecord | None:
     files = _read_node_files(run_dir)
     states = files.states.values()
     encoded = {state.accepted: state.encoded_record for state in states}
@@ -96,10 +113,12 @@ def find_unproven_step(run_dir: Path, proven: ControlRecord) -> int | None:
     return None
 
 
-def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> ControlRecord | None:
+def wait_for_committed_record(
+    run_dir: Path, timeout_seconds: float, resolver: RecordResolver | None = None
+) -> ControlRecord | None:
     """During a write-back the nodes are split between two versions, and neither is proven."""
     deadline = time.monotonic() + timeout_seconds
-    while (record := find_committed_record(run_dir)) and time.monotonic() < deadline:
+    while (record := find_committed_record(run_dir, resolver)) and time.monotonic() < deadline:
         states = _read_node_files(run_dir).states.values()
         if all(state.accepted.generation <= record.version.generation for state in states):
             break
@@ -108,7 +127,7 @@ def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> ControlR
 
 
 def find_highest_record(data_dirs: Iterable[Path]) -> ControlRecord | None:
-    """It may be uncommitted."""
+    """It may be uncommitted, and is in its replicated form."""
     states = filter(None, map(read_state, data_dirs))
     highest = max(states, key=lambda state: state.accepted, default=None)
     if highest is None or not highest.encoded_record:

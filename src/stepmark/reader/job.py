@@ -4,7 +4,8 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.transfer import TransferError
-from stepmark.protocol.control import FINAL_STATES, Command, JobState, JobStatus
+from stepmark.protocol.control import FINAL_STATES, Command, JobState, JobStatus, RecordReply
 from stepmark.protocol.text import join_names
 from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import decode_envelope
@@ -33,6 +34,7 @@ from stepmark.reader.disk import (
 )
 from stepmark.reader.history import History, get_newest_history
 from stepmark.reader.lease import find_remote_holder
+from stepmark.reader.manifests import MissingManifestError, RecordResolver, read_from_node
 from stepmark.reader.run_directory import (
     CREATED_NAME,
     count_nodes_per_disk,
@@ -42,6 +44,7 @@ from stepmark.reader.run_directory import (
 )
 from stepmark.reader.view import CommittedView
 from stepmark.transport.handshake import Credentials
+from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import Address
 
 READ_TIMEOUT_SECONDS = 10.0
@@ -126,6 +129,8 @@ class Job:
         self._quorum_version: Version | None = None
         """The record version of the last reply that had a quorum."""
         self._remote_source = RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)
+        self._credentials = credentials
+        self._resolver = RecordResolver()
         self._view: CommittedView | None = None
         self._view_error: StepmarkError | None = None
         self._lock = threading.RLock()
@@ -335,7 +340,7 @@ class Job:
     def _read_local_view(self, run_dir: Path) -> CommittedView:
         is_running = self.is_running()
         timeout_seconds = WRITE_BACK_TIMEOUT_SECONDS if is_running else 0.0
-        record = wait_for_committed_record(run_dir, timeout_seconds)
+        record = wait_for_committed_record(run_dir, timeout_seconds, self._resolver)
         if record is None:
             if (run_dir / CREATED_NAME).exists():
                 raise CorruptionError(f"no storage node in {run_dir} holds the job any more")
@@ -345,6 +350,27 @@ class Job:
         return CommittedView(record, DiskFragmentSource(run_dir, record), b"", unproven_step)
 
     def _fetch_view(self) -> CommittedView:
+        failure_time = None
+        while True:
+            try:
+                return self._fetch_newest_view()
+            except MissingManifestError as error:
+                failure_time = failure_time or time.monotonic()
+                if self._is_read_overdue(failure_time):
+                    raise UnreachableError(str(error)) from error
+                time.sleep(0.1)
+
+    def _resolve_record(self, record: ControlRecord, reply: RecordReply) -> ControlRecord:
+        addresses = [holder.address for holder in reply.holders if holder.address]
+        secrets.SystemRandom().shuffle(addresses)
+        with closing(ConnectionPool(self._credentials)) as pool:
+            sources = (
+                partial(read_from_node, pool, address, TIMEOUT_SECONDS, record.job_id)
+                for address in addresses
+            )
+            return self._resolver.resolve_record(record, sources)
+
+    def _fetch_newest_view(self) -> CommittedView:
         """The first needs a quorum, because a leader that is cut off may have a successor."""
         start_time = 0.0
         while True:
@@ -360,6 +386,7 @@ class Job:
         record, reply = max(decoded, key=lambda pair: pair[0].version)
         if self._view and not reply.has_quorum and record.version < self._view.record.version:
             return self._view
+        record = self._resolve_record(record, reply)
         if any(other.has_quorum for other in replies):
             self._quorum_version = record.version
         self._remote_source.job_id = record.job_id

@@ -9,7 +9,7 @@ REFUSAL_TIMEOUTS = 12
 MAX_CLOCK_STEP_TIMEOUTS = 1 / 3
 """Twice the interval of the node's ticks. A longer gap is a pause of the process."""
 
-Operation = Literal["read", "write"]
+Operation = Literal["read", "write", "store manifests"]
 
 
 class DiskHealth:
@@ -47,7 +47,8 @@ class DiskHealth:
 
     def get_error(self) -> str:
         timeout_errors = filter(None, map(self.get_timeout_error, self._start_seconds))
-        return self._errors["write"] or next(timeout_errors, "")
+        write_error = self._errors["write"] or self._errors.get("store manifests")
+        return write_error or next(timeout_errors, "")
 
     def get_timeout_error(self, operation: Operation) -> str:
         """A disk that is slow, but finishes each operation, gets twice the last one's duration."""

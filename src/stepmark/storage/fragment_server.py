@@ -26,20 +26,26 @@ from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.gate import Gate, GatePoller
 from stepmark.protocol.limits import describe_limit
-from stepmark.quorum.messages import WriteRecord
+from stepmark.quorum.messages import (
+    ManifestContents,
+    ReadManifests,
+    RelayedWrite,
+    WriteManifests,
+    WriteRecord,
+)
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.credits import GatedReceiver
 from stepmark.storage.fragment_store import FragmentStore, open_fragment, read_uncached
 from stepmark.storage.machine import StorageMachine
+from stepmark.storage.manifest_store import ManifestStore
 from stepmark.storage.verifier import FragmentVerifier
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.admission import HandshakeLimiter, accept_in_thread
 from stepmark.transport.sockets import receive_batches, receive_message, send_message
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
-_REQUEST_DECODER: msgspec.msgpack.Decoder[FragmentRequest | WriteRecord] = msgspec.msgpack.Decoder(
-    FragmentRequest | WriteRecord
-)
+_Request = FragmentRequest | RelayedWrite | ReadManifests
+_REQUEST_DECODER: msgspec.msgpack.Decoder[_Request] = msgspec.msgpack.Decoder(_Request)
 _END_DECODER = msgspec.msgpack.Decoder(FragmentEnd)
 logger = logging.getLogger(__name__)
 
@@ -49,12 +55,14 @@ class FragmentServer:
         self,
         config: NodeConfig,
         store: FragmentStore,
+        manifests: ManifestStore,
         machine: StorageMachine,
         machine_lock: threading.Lock,
-        handle_relayed_write: Callable[[WriteRecord], object],
+        handle_relayed_write: Callable[[RelayedWrite], object],
     ) -> None:
         self._config = config
         self._store = store
+        self._manifests = manifests
         self._warnings = WarningLog(logger)
         self._machine = machine
         self._lock = machine_lock
@@ -86,13 +94,20 @@ class FragmentServer:
                 request = receive_message(connection, _REQUEST_DECODER)
                 connection.settimeout(TRANSFER_TIMEOUT_SECONDS)
                 match request:
-                    case WriteRecord():
+                    case WriteRecord() | WriteManifests():
                         self._handle_relayed_write(request)
+                    case ReadManifests():
+                        send_message(connection, self._read_manifests(request))
                     case CheckFragment():
                         self.verifier.scrub_fragment(request.fragment)
                     case _ if refusal := self._handle_transfer(connection, request):
                         send_message(connection, refusal)
                         return
+
+    def _read_manifests(self, request: ReadManifests) -> ManifestContents:
+        with self._lock:
+            refusal = self._machine.check_access(request.job_id, None)
+        return ManifestContents(()) if refusal else self._manifests.read_files(request)
 
     def _handle_transfer(
         self, connection: socket.socket, request: ReadFragment | WriteFragment

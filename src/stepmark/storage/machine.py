@@ -1,6 +1,6 @@
 """Decisions of a storage node: voting, fencing and garbage collection. No I/O happens here."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -13,12 +13,16 @@ from stepmark.quorum.lineage import NO_LINEAGE, create_lineage
 from stepmark.quorum.messages import (
     ConfirmFragments,
     FragmentsConfirmed,
+    ManifestContents,
     MessageToStorage,
     NodeInfo,
+    ReadManifests,
     ReadRecord,
     RecordContent,
+    RelayedWrite,
     StorageDirective,
     StorageReport,
+    WriteManifests,
     WriteRecord,
     split_relay_targets,
 )
@@ -32,6 +36,9 @@ from stepmark.quorum.record import (
     Version,
 )
 from stepmark.storage.disk_health import DiskHealth
+from stepmark.storage.live_objects import LiveObjects, NodeIdentities, index_objects
+from stepmark.storage.manifest_replica import MAX_CHECKED_CATALOGS, ManifestAction, ManifestReplica
+from stepmark.storage.manifest_store import SyncManifests, SyncResult
 from stepmark.transport.sockets import Address
 
 
@@ -61,10 +68,26 @@ class VerifyFragments:
 @dataclass(frozen=True)
 class Relay:
     address: Address
-    message: WriteRecord
+    message: RelayedWrite
 
 
-StorageAction = Publish | Reply | PersistState | ApplyCommit | VerifyFragments | Relay
+@dataclass(frozen=True)
+class ServeManifests:
+    """Reply with the result of ManifestStore.read_files."""
+
+    request: ReadManifests
+
+
+StorageAction = (
+    Publish
+    | Reply
+    | PersistState
+    | ApplyCommit
+    | VerifyFragments
+    | Relay
+    | ServeManifests
+    | ManifestAction
+)
 
 
 @dataclass
@@ -97,18 +120,27 @@ class StorageMachine:
         self._failure_timeout = failure_timeout
         self._checks: dict[ConfirmFragments, _Check] = {}
         """For each request whose attempt is unresolved."""
-        self._expected: set[FragmentId] = set()
+        self._expected: Set[FragmentId] = set()
         self._wiped_fragments: tuple[tuple[int, ObjectKey], ...] = ()
         self._announced_commit = self._applied = self._outcome_version = NO_VERSION
         self._lineage = NO_LINEAGE
         self._voter_count = 0
         self._newest_object: StoredObject | None = None
-        if state.encoded_record:
-            record = decode_envelope(state.encoded_record, ControlRecord)
+        self.manifests = ManifestReplica(
+            info.process_id, state.node_id, self.health, failure_timeout
+        )
+        self._record: ControlRecord | None = None
+        """The durable one, in its replicated form."""
+        self._uncollected_commits: dict[bytes, ControlRecord] = {}
+        """By catalog digest, oldest first: the commits that wait for their manifest files."""
+        self._committed_content: tuple[bytes, bool] = (b"", False)
+        """The encoded record of _applied, and whether it has an outcome."""
+        self._confirmed_version: Version | None = None
+        self._is_catching_up = not is_witness
+        if record := self._decode_durable_record():
             self._lineage = create_lineage(record, max_writers=None)
             self._voter_count = len(record.voters) if state.node_id in record.voters else 0
-            objects = record.checkpoints[-1].list_objects() if record.checkpoints else ()
-            self._newest_object = max(objects, key=lambda stored: stored.key, default=None)
+            self._newest_object = record.find_newest_object()
         self._leader_time = float("-inf")
         self._persisting = False
         self._report_count = 0
@@ -129,7 +161,33 @@ class StorageMachine:
                 return self._handle_write(message)
             case ConfirmFragments() if not self._check_generation(message.generation):
                 return self._confirm_fragments(message)
+            case WriteManifests() if acceptor.accepts_generation(
+                message.job_id, message.offer.version.generation
+            ):
+                if self.manifests.protect_catalog(message.offer.version, message.offer.digest):
+                    self.manifests.add_files(message.contents)
+                return [*_list_relays(message), *self.manifests.start_operations()]
+            case ReadManifests() if not self.check_access(message.job_id, None):
+                return [ServeManifests(message)]
+            case ManifestContents():
+                self.manifests.add_requested_files(message.contents)
+                return [*self.manifests.start_operations()]
         return []
+
+    def handle_manifests_pulled(self, now: float, contents: Iterable[bytes]) -> list[StorageAction]:
+        self.health.observe_clock(now)
+        return [*self.manifests.handle_pulled(contents)]
+
+    def handle_manifests_synced(
+        self, now: float, action: SyncManifests, result: SyncResult
+    ) -> list[StorageAction]:
+        self.health.observe_clock(now)
+        before = self.manifests.list_complete_catalogs()
+        self.manifests.handle_synced(action, result)
+        actions = self._apply_commit(NO_VERSION)
+        if actions or before != self.manifests.list_complete_catalogs():
+            actions.append(self._publish_report(now))
+        return [*actions, *self.manifests.start_operations()]
 
     def handle_persisted(
         self, now: float, state: AcceptorState | None, error: str = "unknown error"
@@ -141,10 +199,12 @@ class StorageMachine:
         if state is None:
             return []
         self.acceptor.durable = state
+        self._decode_durable_record()
         return [
             self._publish_report(now),
             *self._apply_commit(NO_VERSION),
             *self._persist_changes(),
+            *self.manifests.start_operations(),
         ]
 
     def handle_verified(self, now: float, request: ConfirmFragments) -> list[StorageAction]:
@@ -161,7 +221,7 @@ class StorageMachine:
 
     def handle_tick(self, now: float) -> list[StorageAction]:
         self.health.observe_clock(now)
-        return [self._publish_report(now), *self._persist_changes()]
+        return [self._publish_report(now), *self._persist_changes(), *self.manifests.handle_tick()]
 
     def expand_write(self, write: WriteRecord) -> WriteRecord | None:
         """Return write with the whole record, or None if this node lacks the base of its patch."""
@@ -222,25 +282,39 @@ class StorageMachine:
         return None
 
     def _handle_directive(self, now: float, directive: StorageDirective) -> list[StorageAction]:
-        acceptor = self.acceptor
-        before = (acceptor.confirmed, acceptor.probe, self._outcome_version)
+        acceptor, before = self.acceptor, self._get_urgent_fields()
         if not acceptor.handle_directive(directive):
             return []
+        if acceptor.confirmed and self._confirmed_version is None:
+            self._confirmed_version = acceptor.durable.accepted
         self._leader_time = now if directive.active else float("-inf")
         actions = [*self._apply_commit(directive.committed), *self._persist_changes()]
-        if before != (acceptor.confirmed, acceptor.probe, self._outcome_version):
+        if directive.offer:
+            actions += self.manifests.handle_offer(directive.job_id, directive.offer)
+        if before != self._get_urgent_fields():
             actions.append(self._publish_report(now))
         return actions
 
+    def _get_urgent_fields(self) -> tuple[object, ...]:
+        acceptor = self.acceptor
+        return acceptor.confirmed, acceptor.probe, self._outcome_version, self._is_catching_up
+
     def _handle_write(self, write: WriteRecord) -> list[StorageAction]:
-        targets = write.relay_targets
-        relays = [
-            Relay(targets[group][0], replace(write, relay_targets=targets[group][1:]))
-            for group in split_relay_targets(targets)
-        ]
         if expanded := self.expand_write(write):
             self.acceptor.handle_write(expanded)
+        relays = _list_relays(write)
         return [*relays, *self._persist_changes(), *self._apply_commit(write.committed)]
+
+    def _decode_durable_record(self) -> ControlRecord | None:
+        durable = self.acceptor.durable
+        if durable.encoded_record and not (
+            self._record and self._record.version == durable.accepted
+        ):
+            self._record = record = decode_envelope(durable.encoded_record, ControlRecord)
+            self.manifests.identities = self._find_identities(record)
+            if record.catalog and not self._is_witness:
+                self.manifests.set_accepted_catalog(record.version, record.catalog.digest)
+        return self._record
 
     def _persist_changes(self) -> list[StorageAction]:
         if self._persisting or self.acceptor.state == self.acceptor.durable:
@@ -256,49 +330,85 @@ class StorageMachine:
         earlier versions of its generation. A slow disk may hold only those.
         """
         announced = self._announced_commit = max(self._announced_commit, committed)
-        durable = self.acceptor.durable
+        durable, record = self.acceptor.durable, self._record
         is_same_generation = durable.accepted.generation == announced.generation
-        if not (is_same_generation and self._applied < durable.accepted <= announced):
-            return []
+        is_new = is_same_generation and self._applied < durable.accepted <= announced
+        if record and is_new:
+            self._note_commit(record)
+        retired = self._collect_fragments() if self._uncollected_commits else ()
+        actions: list[StorageAction] = []
+        if is_new or retired:
+            encoded_record, job_has_ended = self._committed_content
+            actions.append(ApplyCommit(encoded_record, retired, job_has_ended))
+        if self._confirmed_version and not self._is_witness:
+            actions += self.manifests.collect_garbage(self._confirmed_version)
+        return actions
+
+    def _note_commit(self, record: ControlRecord) -> None:
+        durable = self.acceptor.durable
         self._applied = durable.accepted
-        record = decode_envelope(durable.encoded_record, ControlRecord)
+        self._committed_content = (durable.encoded_record, record.outcome is not None)
         self._lineage, self._newest_object = create_lineage(record), None
         self._voter_count = len(record.voters) if durable.node_id in record.voters else 0
         self._outcome_version = record.version if record.outcome else NO_VERSION
-        live_keys = set(record.archive.source_keys)
-        self._expected = set()
-        for stored in record.iterate_objects():
-            live_keys.add(stored.key)
-            if durable.node_id in stored.holders:
-                number = stored.holders.index(durable.node_id)
-                self._expected.add(FragmentId(stored.key, stored.data_count, number))
-        self._wiped_fragments = self._find_wiped_fragments(record)
-        retired = sorted(
-            fragment
-            for fragment in self.inventory | self._discarded
-            if fragment.key not in live_keys and record.is_attempt_resolved(*fragment.key[:2])
-        )
-        for fragments in (self.inventory, self.unreadable, self._discarded):
-            fragments.difference_update(retired)
         self._checks = {
             request: check
             for request, check in self._checks.items()
             if not record.is_attempt_resolved(request.generation, request.attempt)
         }
-        return [ApplyCommit(durable.encoded_record, tuple(retired), record.outcome is not None)]
+        if not self._is_witness:
+            commits = self._uncollected_commits
+            commits[record.catalog.digest if record.catalog else b""] = record
+            if len(commits) > MAX_CHECKED_CATALOGS:
+                del commits[next(iter(commits))]
 
-    def _find_wiped_fragments(self, record: ControlRecord) -> tuple[tuple[int, ObjectKey], ...]:
+    def _collect_fragments(self) -> tuple[FragmentId, ...]:
+        """Return what the newest commit whose manifest files are all here has retired."""
+        commits = self._uncollected_commits
+        for record in reversed(commits.values()):
+            if objects := self._find_live_objects(record):
+                self._uncollected_commits = {
+                    digest: later
+                    for digest, later in commits.items()
+                    if later.version > record.version
+                }
+                self.manifests.release_catalogs(record.version)
+                return self._retire_fragments(record, objects)
+        return ()
+
+    def _find_live_objects(self, record: ControlRecord) -> LiveObjects | None:
+        """An imported job's first record has no catalog, like every record before format 5."""
+        if record.catalog is None:
+            return index_objects(record.iterate_objects(), self.manifests.identities)
+        return self.manifests.find_live_objects(record.catalog.digest)
+
+    def _retire_fragments(
+        self, record: ControlRecord, objects: LiveObjects
+    ) -> tuple[FragmentId, ...]:
+        self._expected, self._is_catching_up = objects.own_fragments, False
+        self._wiped_fragments = tuple(
+            (node, fragment.key)
+            for node, fragment in sorted(objects.predecessor_fragments)
+            if fragment not in self.inventory
+        )
+        source_keys = set(record.archive.source_keys)
+        retired = sorted(
+            fragment
+            for fragment in (self.inventory | self._discarded) - self._expected
+            if record.is_attempt_resolved(*fragment.key[:2])
+            and not (fragment.key in source_keys or objects.has_key(fragment.key))
+        )
+        for fragments in (self.inventory, self.unreadable, self._discarded):
+            fragments.difference_update(retired)
+        return tuple(retired)
+
+    def _find_identities(self, record: ControlRecord) -> NodeIdentities:
         """A known identity under another name is a disk that has moved, and has no predecessor."""
         names, own_id, own_name = record.node_names, self.acceptor.state.node_id, self._info.name
-        predecessors = {node for node in names if names[node] == own_name and node != own_id}
-        if not predecessors or names.get(own_id, own_name) != own_name:
-            return ()
-        return tuple(
-            (node, stored.key)
-            for stored in dict.fromkeys(record.iterate_objects())
-            for fragment, node in stored.list_fragments()
-            if node in predecessors and fragment not in self.inventory
-        )
+        if names.get(own_id, own_name) != own_name:
+            return NodeIdentities(own_id)
+        predecessors = (node for node in names if names[node] == own_name and node != own_id)
+        return NodeIdentities(own_id, frozenset(predecessors))
 
     def _publish_report(self, now: float) -> Publish:
         acceptor, durable = self.acceptor, self.acceptor.durable
@@ -331,5 +441,16 @@ class StorageMachine:
                 can_read_disk=not self.health.get_timeout_error("read"),
                 process_ids=() if acceptor.confirmed else durable.process_ids,
                 confirmed_sequence=None if acceptor.confirmed else durable.confirmed_sequence,
+                catalogs=self.manifests.list_complete_catalogs(),
+                is_catching_up=self._is_catching_up,
+                received=acceptor.state.accepted,
             )
         )
+
+
+def _list_relays(write: RelayedWrite) -> list[Relay]:
+    targets = write.relay_targets
+    return [
+        Relay(targets[group][0], replace(write, relay_targets=targets[group][1:]))
+        for group in split_relay_targets(targets)
+    ]

@@ -23,6 +23,7 @@ from stepmark.quorum.messages import (
     ConfirmFragments,
     MessageToStorage,
     NodeInfo,
+    ReadManifests,
     StorageDirective,
     WriteRecord,
 )
@@ -33,9 +34,19 @@ from stepmark.storage.machine import (
     ApplyCommit,
     PersistState,
     Relay,
+    ServeManifests,
     StorageAction,
     StorageMachine,
     VerifyFragments,
+)
+from stepmark.storage.manifest_client import request_manifests
+from stepmark.storage.manifest_directory import ManifestDirectory
+from stepmark.storage.manifest_replica import PullManifests
+from stepmark.storage.manifest_store import (
+    DeleteManifests,
+    ManifestStore,
+    SyncManifests,
+    SyncResult,
 )
 from stepmark.storage.validation import find_write_problem
 from stepmark.storage.warning_log import WarningLog
@@ -72,15 +83,18 @@ class StorageNode:
         self._leader_channel: Channel | None = None
         self._state_writer = ThreadPoolExecutor(1)
         self._collector = ThreadPoolExecutor(1)
+        self._manifests = ManifestStore(ManifestDirectory(self._data_dir, staging_dir))
+        self._manifest_writer = ThreadPoolExecutor(1)
         self._relay_senders = ThreadPoolExecutor(RELAY_FAN_OUT)
         self._relay_pool = ConnectionPool(config.credentials)
-        loop = asyncio.get_running_loop()
+        self._call_in_loop = partial(call_in_task_group, asyncio.get_running_loop(), tasks)
         self._server = FragmentServer(
             config,
             self._store,
+            self._manifests,
             self._machine,
             self._lock,
-            lambda write: call_in_task_group(loop, tasks, self._handle_message, write, None),
+            lambda write: self._call_in_loop(self._handle_message, write, None),
         )
         self._links: CoordinatorLinks[MessageToStorage | CoordinatorList] = CoordinatorLinks(
             tasks,
@@ -109,6 +123,7 @@ class StorageNode:
         if (state := self._machine.acceptor.get_final_state()) != self._machine.acceptor.durable:
             self._write_state(state)
         self._collector.shutdown()
+        self._manifest_writer.shutdown()
 
     async def _measure_capacity(self) -> None:
         while True:
@@ -185,6 +200,16 @@ class StorageNode:
                 case ApplyCommit():
                     future = self._collector.submit(self._apply_commit, action)
                     future.add_done_callback(Future.result)  # Logs an unexpected exception.
+                case SyncManifests():
+                    sync = self._manifest_writer.submit(self._manifests.sync_files, action)
+                    self._tasks.create_task(self._finish_manifest_sync(action, sync))
+                case DeleteManifests():
+                    future = self._manifest_writer.submit(self._delete_manifests, action)
+                    future.add_done_callback(Future.result)
+                case PullManifests():
+                    self._start_daemon_thread(self._pull_manifests, action)
+                case ServeManifests() if sender:
+                    self._start_daemon_thread(self._serve_manifests, action.request, sender)
                 case Relay():
                     future = self._relay_senders.submit(
                         self._relay_message, action, time.monotonic()
@@ -199,6 +224,38 @@ class StorageNode:
     async def _verify_fragments(self, request: ConfirmFragments, sender: Channel | None) -> None:
         if await self._server.verifier.verify_fragments(request):
             self._dispatch_event(partial(self._machine.handle_verified, request=request), sender)
+
+    async def _finish_manifest_sync(self, action: SyncManifests, sync: Future[SyncResult]) -> None:
+        if (result := await asyncio.wrap_future(sync)).error:
+            await asyncio.wrap_future(self._collector.submit(self._handle_manifest_error, result))
+        handle = partial(self._machine.handle_manifests_synced, action=action, result=result)
+        self._dispatch_event(handle)
+
+    def _handle_manifest_error(self, result: SyncResult) -> None:
+        self._exit_if_wiped()
+        self._warnings.log_warning("cannot store the manifest files: %s", result.error)
+        self._store.release_free_files()
+
+    def _delete_manifests(self, action: DeleteManifests) -> None:
+        try:
+            self._manifests.delete_retired_files(action)
+        except OSError as error:
+            self._warnings.log_warning("cannot delete a retired manifest file: %s", error)
+
+    def _start_daemon_thread(self, target: Callable[..., None], *arguments: object) -> None:
+        """A silent peer or disk must not delay the exit."""
+        threading.Thread(target=target, args=arguments, daemon=True).start()
+
+    def _pull_manifests(self, action: PullManifests) -> None:
+        contents: tuple[bytes, ...] = ()
+        with suppress(OSError):
+            timeout = self._config.job.failure_timeout
+            contents = request_manifests(self._relay_pool, action.address, timeout, action.request)
+        handle = partial(self._machine.handle_manifests_pulled, contents=contents)
+        self._call_in_loop(self._dispatch_event, handle)
+
+    def _serve_manifests(self, request: ReadManifests, sender: Channel) -> None:
+        self._call_in_loop(sender.send, self._manifests.read_files(request))
 
     def _write_state(self, state: AcceptorState) -> str:
         """Return the error, or an empty string."""

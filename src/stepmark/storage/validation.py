@@ -15,8 +15,9 @@ def find_write_problem(write: WriteRecord) -> str | None:
         return f"its content has job_id={record.job_id:x} and {record.version}"
     if not record.job_id or not record.voters:
         return f"it has job_id={record.job_id:x} and voters={record.voters}"
-    node_ids = record.get_members()
-    node_ids.update(*(stored.holders for stored in record.iterate_objects()))
+    node_ids = {*record.get_members(), *record.storage_nodes}
+    if record.catalog is None:
+        node_ids.update(*(stored.holders for stored in record.iterate_objects()))
     if unnamed := node_ids - record.node_names.keys():
         return f"it has no name for node {min(unnamed):x}"
     return None

@@ -22,6 +22,7 @@ def create_storage(machines, weights):
             disk_is_healthy=True,
             can_read_disk=True,
             confirmed=True,
+            is_catching_up=False,
         )
         for node_id, name in enumerate(machines, 1)
     }

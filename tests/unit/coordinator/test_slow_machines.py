@@ -31,6 +31,7 @@ def create_storage_map(machine_count, slow_machines, domain_count):
             disk_is_healthy=True,
             can_read_disk=True,
             confirmed=True,
+            is_catching_up=False,
         )
     return StorageMap(nodes, (), 2, 8, slow_machines)
 

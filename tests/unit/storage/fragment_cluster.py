@@ -18,6 +18,8 @@ from stepmark.quorum.record import ObjectKey
 from stepmark.storage.fragment_server import FragmentServer
 from stepmark.storage.fragment_store import FragmentStore, get_fragment_path
 from stepmark.storage.machine import StorageMachine
+from stepmark.storage.manifest_directory import ManifestDirectory
+from stepmark.storage.manifest_store import ManifestStore
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import create_listener
 
@@ -57,7 +59,10 @@ class Server:
             job=JobConfig(),
             gate=self.gate.descriptors,
         )
-        server = FragmentServer(config, self.store, self.machine, threading.Lock(), print)
+        manifests = ManifestStore(ManifestDirectory(self.store.data_dir, self.store.data_dir))
+        server = FragmentServer(
+            config, self.store, manifests, self.machine, threading.Lock(), print
+        )
         self.verifier = server.verifier
         server.start(self.listener)
 

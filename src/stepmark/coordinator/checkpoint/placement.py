@@ -57,7 +57,8 @@ class StorageMap:
             if report.disk_is_healthy and report.info.process_id not in draining
         }
         self._readable = {node for node, report in nodes.items() if report.can_read_disk}
-        self._writable = self._confirmed = {node for node in self._usable if nodes[node].confirmed}
+        self._writable = {node for node in self._usable if nodes[node].confirmed}
+        self._confirmed = {node for node in self._writable if not nodes[node].is_catching_up}
         self._nodes_by_state: dict[_NodeState, set[int]] = {
             "usable": self._usable,
             "confirmed": self._confirmed,

@@ -1,15 +1,19 @@
 """Decides which checkpoints stay in the control record."""
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.errors import StepmarkError
+from stepmark.quorum.manifests.files import MAX_FILE_BYTES, encode_manifest
 from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
-from stepmark.quorum.record_size import can_retain, check_record_size
 
-MAX_MILESTONES = 100
-"""In the cluster, whose record must stay small. An archive holds any number."""
+MAX_MILESTONES = 10_000
+"""In the cluster, whose catalog lists each one. An archive holds any number."""
+MAX_RETAINED_PARTS = 5_000_000
+"""Of all pins and milestones. The leader keeps each in memory."""
 MILESTONE_DISK_FRACTION = 0.8
 
 
@@ -17,6 +21,11 @@ def append_checkpoint(
     context: CoordinatorContext, record: ControlRecord, added: Checkpoint
 ) -> ControlRecord:
     """A milestone that would leave no room for later checkpoints is an ordinary checkpoint."""
+    if (size := len(encode_manifest(added))) > MAX_FILE_BYTES:
+        raise StepmarkError(
+            f"the manifest of step {added.step} would have {size} bytes for {len(added.parts)} "
+            f"ranks, and its limit is {MAX_FILE_BYTES}"
+        )
     is_milestone = context.config.is_milestone(added.step)
     is_skipped = is_milestone and not _has_capacity(context, record, added)
     if is_skipped:
@@ -26,9 +35,7 @@ def append_checkpoint(
     record = replace(
         record, checkpoints=(*record.checkpoints, added), skipped_milestone_count=count
     )
-    record = retire_checkpoints(context, record)
-    check_record_size(record)
-    return record
+    return retire_checkpoints(context, record)
 
 
 def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
@@ -43,16 +50,27 @@ def count_stored_bytes(objects: Iterable[StoredObject]) -> int:
     return sum(o.size * len(o.holders) // o.data_count for o in set(objects) if o.holders)
 
 
+def _count_checkpoint_bytes(checkpoints: Sequence[Checkpoint]) -> int:
+    """Only the checkpoints that have an attempt in common may share objects."""
+    counts = Counter(attempt for c in checkpoints for attempt in c.object_summary.attempts)
+    size, objects = 0, []
+    for checkpoint in checkpoints:
+        if all(counts[attempt] == 1 for attempt in checkpoint.object_summary.attempts):
+            size += checkpoint.object_summary.stored_bytes
+        else:
+            objects += checkpoint.list_objects()
+    return size + count_stored_bytes(objects)
+
+
 def _has_capacity(context: CoordinatorContext, record: ControlRecord, added: Checkpoint) -> bool:
     kept = [c for c in record.checkpoints if c.pinned or c.is_milestone]
-    objects = [*record.iterate_output_objects(), *(o for c in kept for o in c.list_objects())]
+    size = count_stored_bytes(record.iterate_output_objects()) + _count_checkpoint_bytes(kept)
     # The milestone, the newest checkpoints, and an attempt in progress.
-    count = record.get_keep_count() + 2
-    size = count_stored_bytes(objects) + count * count_stored_bytes(added.list_objects())
+    size += (record.get_keep_count() + 2) * added.object_summary.stored_bytes
     # The storage nodes of one host may share its disk. A node that has just started reports 0.
     capacities = {r.info.address[0]: r.capacity_bytes for r in context.registry.storage.values()}
     fits = not all(capacities.values()) or size <= MILESTONE_DISK_FRACTION * sum(
         capacities.values()
     )
-    fits &= can_retain(replace(record, checkpoints=(*record.checkpoints, added)), added.step)
+    fits &= sum(len(checkpoint.parts) for checkpoint in kept) < MAX_RETAINED_PARTS
     return fits and sum(checkpoint.is_milestone for checkpoint in kept) < MAX_MILESTONES
