@@ -62,7 +62,7 @@ class RankGroup:
         self._history = history
         self._generation = record.version.generation
         self._start_time = self._event_time = now
-        self._stalled_stop = StalledStopDetector(context.config)
+        self._stalled_stop = StalledStopDetector(context.config, self._start_step)
         self._preloads: dict[int, int] = {}
         self._interruption_time: float | None = None
 
@@ -78,13 +78,14 @@ class RankGroup:
                 return FailureDiagnosis("unfit", (rank,), refusal)
         if all(report.progress.generation == self._generation for report in self.reports):
             self._observe_progress(now)
+        stall = self.is_running and self._stalled_stop.diagnose_failure(
+            now, self.reports, must_stop
+        )
         if self._is_ending():
             return None
-        reports = self.stopped_agents.discount_pauses(now, self.reports)
-        if self.is_running and (
-            stall := self._stalled_stop.diagnose_failure(now, reports, must_stop)
-        ):
+        if stall:
             return stall
+        reports = self.stopped_agents.discount_pauses(now, self.reports)
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
         latency = self._context.measurements.costs.latency_seconds
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)

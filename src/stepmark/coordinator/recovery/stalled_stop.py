@@ -15,9 +15,10 @@ STEP_FACTOR = 2
 
 
 class StalledStopDetector:
-    def __init__(self, config: JobConfig) -> None:
+    def __init__(self, config: JobConfig, start_step: int) -> None:
         self._config = config
-        self._step = 0
+        self._step = self._exempt_step = start_step
+        """A stop waits for the generation's first step, and for one after a held snapshot."""
         self._current_seconds = self._longest_seconds = 0.0
         """The longest time without any rank's progress, in _step and in the completed steps."""
         self._request_time: float | None = None
@@ -29,9 +30,13 @@ class StalledStopDetector:
         if (step := min(report.progress.step for report in reports)) > self._step:
             self._longest_seconds = max(self._longest_seconds, self._current_seconds)
             self._step, self._current_seconds = step, 0.0
+        snapshots = (report.upload.snapshot for report in reports if report.upload)
+        self._exempt_step = max([self._exempt_step, *(s.step for s in snapshots if s.held)])
         stalled_seconds = min(report.stalled_seconds for report in reports)
         self._current_seconds = max(self._current_seconds, stalled_seconds)
         self._request_time = (self._request_time or now) if must_stop else None
+        if step <= self._exempt_step:
+            return None
         timeout = STALL_TIMEOUTS * self._config.failure_timeout
         if self._request_time is None or now - self._request_time < timeout:
             return None
