@@ -72,7 +72,7 @@ A worker has no deadlines of its own. The agent kills it when its generation end
 
 ## What was considered and left
 
-- SIGTERM while all ranks hang waits for their 30 minutes. A shorter limit cannot tell a hang from an evaluation on another machine,
-  and giving up loses the steps since the last checkpoint. It is an expected failure in `tests/simulation/test_stop_scenarios.py`.
+- A stop waits for the ranks' 30 minutes if they all hang while using a CPU, or in a generation's first step.
+  [Idle ranks](bugs/sigterm_kills_job_children.md) have a shorter limit.
 - A launcher whose run directory hangs blocks in the kernel, where no deadline applies. It has no test, which would need a
   file system that hangs.

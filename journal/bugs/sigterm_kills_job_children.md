@@ -3,13 +3,18 @@ Status: open. It is fixed for the time limit of `deploy/slurm.sbatch`, and a gen
 # SIGTERM to all processes commits nothing new if the steps need child processes
 
 **Found by** the operations tester, a model. Loader and pool processes die, so the step raises or hangs. The job stops at its last
-checkpoint or complete set of local snapshots. With `multiprocessing.Pool` it hangs until its timeout or the scheduler's SIGKILL.
+checkpoint or complete set of local snapshots.
 
 **Cause.** Only nodes and workers survive SIGTERM.
 
 **What is fixed.** The Slurm script asks for SIGURG, which programs ignore, and sends SIGTERM only to `stepmark`. On Slurm 22.05, a
 job whose steps run a program stopped at its current step, and was requeued. Kubernetes signals only the first process. Slurm's
 preemption and systemd's default `KillMode` still signal all.
+
+A stop no longer waits 30 minutes for a `multiprocessing.Pool`. It gives up once the ranks have been idle for three failure timeouts plus
+twice the longest stall of an earlier step, and commits the local snapshots. The first version also ended a generation's slow first step,
+and a slow step after a held snapshot, which lost the stop's checkpoint in seven simulator tests. Both steps are now exempt.
+An unusually long step that waits for another machine still counts as a hang.
 
 **The attempt.** Each `multiprocessing` child blocked SIGTERM, and a thread delivered it unless it came from outside the job and had
 reached the agent too. The script held in all three variants. The signals tester, a model, then found five faults in it:

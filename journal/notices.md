@@ -1,0 +1,29 @@
+# A notice is a deadline
+
+**Problem.** SIGTERM to 5 of 12 machines with 4 spares stopped the job. Their commands exited after 3 s, and the deletion of their
+disks then destroyed 16 of 17 objects. With enough spares, repairs were paced, ran two at a time, and waited for the next
+generation's set-up, so two of three drains missed a 30 s notice when the set-up took 20 s.
+
+**Decision.**
+
+- The leader decides an outcome as before, but commits it only once the signalled machines hold no fragment, and the others are a
+  quorum that can restart. Launchers exit on the outcome, so they need no new state.
+- During a notice every agent rewrites, and no transfer is paced. Objects that would become unreadable come first: the newest
+  checkpoint, the output, pins and milestones, and then the rest.
+- A rewrite may commit during a set-up, unless a rank is still reading that object. A drain interrupts a set-up on its machine
+  that has lasted half a failure timeout.
+- A notice that would stop the job takes effect after two heartbeats, or at once when too few machines remain to take the data.
+
+| Rejected option | Why (by reasoning) |
+|---|---|
+| Move the data after the outcome | The other launchers have ended their agents by then. |
+| Act on each notice at once | SIGTERM to all machines could place the last checkpoint on the few whose notice arrives last. |
+| Abort an upload that has fragments on signalled machines | Staggered signals would abort every attempt. |
+| Always remove the signalled machines' votes | [Staggered signals](bugs/staggered_sigterm_leaves_three_voters.md) leave three voters. |
+
+**Measured,** once, with 12 commands on one shared host and 8 ranks of 16 MB whose steps sleep, so it is a control-plane test: the five
+commands exited 75 after 2.1 s. Without their disks, `verify` read all 17 objects (269 MB) with redundancy 2. The gain of each
+change alone, and large states, were not measured. **Simulated:** 120 random schedules of notices with crashes all finished.
+
+**Limits.** SIGTERM moves nothing once the outcome is committed, as during the last archive copy or while the job is served.
+With too few spares, the job stops: see [packed ranks](packed-ranks.md).
