@@ -307,3 +307,104 @@ Each change up to `976673b` was read by a model that did not write it. No test f
 | `test_failure_is_attributed_to_a_machine_...`, `test_extended_lambda_schedule_applies_at_once`, `test_overwrite_keeps_an_archive_that_is_written_...`, five in `test_optimizer_wrappers.py` | No longer expected failures | Stricter: their bodies are unchanged |
 | `test_output_after_an_accepted_loss_is_readable`, again | It empties the export's directory, because `--overwrite` is now refused there | Strict: no assertion changed |
 | The trial's tests of shared counters and of a held lock; the `LambdaLR` that reads a setting in `state` | Expected failures, because their fixes were narrowed. All were new after `7c01453`. | Weaker behaviour, and known issues |
+
+## After `a9496af`
+
+The reasons are those of each change's author. The second readings follow the table.
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_storage_node_restarts_after_one_of_three_domains_is_lost` | Now expects the wait and its advice, follows the advice, and runs to the end | Weaker behaviour, by decision: the pause is the cost of second_rack_loss_loses_job. Same faults. A new test covers the domain's return. |
+| `test_job_survives_the_loss_of_the_small_rack_after_that_of_a_large_one` | Now expects a wait without deletions | Weaker behaviour, by the same decision: two of three domains are destroyed. |
+| `test_disks_of_a_copy_are_ignored_although_they_hold_its_whole_checkpoint` | Renamed; still an expected failure | Unchanged body. A new test has two original disks. |
+| `test_relative_links_resolve` | Ignores inline code | `f[0](x)` in backticks is no link. |
+| `tests/unit/transport/test_noise_interoperation.py` | The prologue has protocol version 6. | Only the constant changed. |
+| `test_stop_ends_or_shows_as_waiting_while_all_ranks_hang` | Renamed to `test_stop_ends_while_all_ranks_hang`; no longer an expected failure | It requires `stopped`, not any state but `running`. |
+| `tests/unit/launch/test_blocked_drain.py` | The fake poller has `repeat_command`. | Its assertions are unchanged. |
+| simulation/test_receiver_scenarios.py | Expects 0 fragments on a slow machine and 4 in an even upload, not 1 and 3. | Still exact. 12 machines now have parity 3, and a rank's own machine holds no fragment. |
+| simulation/test_speed_scenarios.py, `start_colocated_job` | Sets `parity_fragments=2`. | It keeps the code for which its unchanged counts were derived. |
+| unit/coordinator/test_receivers.py, test_slow_machines.py, test_spare_storage.py | Count 10 remote holders, not the own machine and 9. | The bounds per fragment are unchanged, and the first two also assert that the own machine is left out. |
+| unit/coordinator/test_import_failures.py | Stubs `can_store`, not the removed `domain_count`. | No assertion changed. |
+| audit/planted_bugs.py, `lower_parity` and `trial_repeated` | Follow the moved code. | They plant the same bugs. |
+| `test_drain_does_not_wait_for_an_object_that_is_lost` | The launch with `--accept-lost-output` follows the loss. | The option no longer accepts a later loss. The assertions are unchanged. |
+| `restart_machine` of `test_serving.py` | A restarted command prints `has run no step` and exits 75. | That is the new rule. The job must still be `finished`, with the right output. |
+| Two `test_extension_beside_a_serving_majority_*` | Merged into `..._exits_75` | It also checks the exit code and the remedy. |
+| `test_version_of_any_library_that_the_job_imports_is_compared` | It also allows the dependency that it upgrades. | The refusal is asserted as before. |
+| `known_client/local_rank_zero_on_one_machine.py` | Replaced by `test_local_rank.py` | It requires the refusal, and tests the option. |
+| `test_version_of_a_dependency_of_a_library_is_compared`, `test_machine_with_another_version_of_a_library_is_named_at_the_launch`, `test_accepted_loss_needs_no_option_in_the_next_launch` | No longer expected to fail | None |
+| `test_mismatched_calls_are_named_and_no_rank_gets_a_result` | The case `scalar` passes 1 instead of 0 beside 0.0. | 0 is now accepted there. New cases refuse 0 beside an array, and integers that cancel each other beside floats. |
+| `test_all_reduce_accepts_an_empty_sum_beside_floats` | No longer an expected failure | It passes unchanged. |
+| `test_resume_calls_no_method_of_a_class_that_the_checkpoint_names` | Replaced by `test_class_outside_the_initial_state_needs_the_option` | It also observes `UUID.__hash__`, but with a real archive, and checks the refusal and its remedy. |
+| `test_variables_are_named_but_no_view_clock_or_progress_bar` | Passes `--trust-archive` | Its archive names a function, which is now refused first. The assertions are unchanged. |
+| `test_schedule_lengths.py`, `test_changed_schedules.py` | Tests of recomputed rates, and all expected failures but one, now require the refusal. The test of a probed constant is deleted. | The recomputation is deleted. The manual's remedy is compared with PyTorch's longer schedule. |
+| `test_changed_settings.py` | Each replacement must first be refused, and then resumes with the printed options. A new base rate under a `LambdaLR` is refused. | Same expected values |
+| `test_drawn_value_is_not_replaced`, `test_reordered_list_keeps_its_values` | Moved to `test_consent.py` | They require the refusal by key, and test the remedy. |
+| `test_list_may_change_at_its_end`, `test_replacement_of_a_seed_needs_a_confirmation` | Pass `state`, or `state:KEY` | Same expected values |
+| `test_stored_snapshots.py`, `test_stored_variables.py`, `test_stored_runs.py` | Resumes of 0.2.0's moved variables are deleted. | That code is deleted. Each variable must be named, and the state must open. |
+| The two expected failures of `test_rollback_archive_state.py` | Require the refusal | A stored run follows the advice. |
+| `test_loss_that_release_0_3_0_recorded_is_reported_and_refused` | A declaration no longer resumes the job | It also requires the warnings of `output` and `load_state`. |
+| Changed-program tests of `test_exact_values.py`, `test_library_objects.py`, `test_object_keys.py`, `test_optimizer_wrappers.py`, `test_outline_size.py`, `test_unsaved_values.py`, `test_stored_input_changes.py` | Pass `state` or `state:KEY` | Same expected values |
+| The validation loader tests of `test_stored_rules.py` | The expected failures require the refusal; the others pass `release` | Same expected output |
+| `test_stored_library_job_resumes_to_the_expected_bits` | The PyTorch jobs up to 0.3.0 pass `release`. The NumPy job of 0.1.0 uses its upgraded source. | Same expected bits |
+| `test_lost_variables.py`, two tests of `test_variable_check.py` | Jobs with an undeclared variable now exit 1 at their first checkpoint. The refused mid-run recovery and refused trial are deleted; `check` refuses before any fault. | Those states are no longer reached in a run without races. New launches, imports and a recovery after the last checkpoint are still refused, and a late local tests a failed and repeated trial. |
+| `test_launch_scenarios.py` | One test of the early failure replaces the refused launch, the refused trial and the slow rank that stays. The recovery from a local snapshot kills the worker earlier. | It also checks the refused launch, and the merged names. The guard against moves is deleted. |
+| Nine expected failures of `test_known_issues.py`, three of `test_attribute_resets.py`, one of `test_optimizer_wrappers.py` | They assert the refusal's exact name, most in `test_named_state.py`. | Each kind also compares a corrected job with its uninterrupted run. |
+| Four other tests of `test_attribute_resets.py`, `test_write_does_not_reach_an_array_while_a_constant_shares_the_table` | They list the new name. | Their assertions are unchanged. |
+| Tests of the environment, DuckDB and exempt subclasses in `test_hidden_progress.py`; `test_usual_logging_needs_no_declaration` | They expect names where an exemption is deleted. Two tests of the `setdefault` analysis and a `monotonic_ns` variable are deleted. | More is refused, and nothing less. |
+| `test_environment_variable_that_only_a_library_reads_is_not_lost` | It computes the name, and is renamed. | With a literal name the job is now refused. |
+| `known_client/late_change_fails_first_recovery` | Deleted | `test_omissions.py` and the late local in `test_lost_variables.py` replace it. |
+| `torch_pruning_during_training` | It expects `state/model/0<hooks>` in place of a refusal at the resume, and has a correction. | The name is exact, and the corrected program must be identical. |
+| `test_stored_snapshot_resumes` | It uses the real `sys.stderr`. | Its assertion is unchanged. The job's thread subclass is now checked, and reached pytest's readable capture file. |
+| `test_misuse_raises_at_the_call` | Its job lists two variables. | Its assertions are unchanged. |
+| `loader_runs.Run` (all `test_loader_*` that use it) | Simulates a second rank with `max_batches` batches | Same steps and expected values; padding now needs a longer peer |
+| `test_loader_epochs.run_job`, `test_torch_loader.run_steps` | Stop at `EndOfInput` | Each epoch's records are still compared |
+| `test_epoch_may_be_shorter_than_the_first` | Resumes at steps 12, 17, 18, 19 and 22; asserts 22 steps | Steps 24 and 29 had no records and no longer exist; each epoch's end is covered |
+| Three expected failures of `test_loader_initial_position.py` | Replaced by `test_position_that_cannot_be_applied_is_refused` | Same programs, refused by name; the remedy is tested |
+| `test_collator_in_loader_processes_may_hold_the_model` (expected failure) | Replaced by `test_collator_that_holds_the_model_is_named_at_the_launch` | Both remedies are tested |
+| `test_model_that_a_loader_process_uses_is_named`, `test_model_of_a_seq2seq_collator_is_named_if_other_code_can_read_it` | `UsageError` at the launch, not `MismatchError` at the resume | The same name, earlier |
+| Expected failures for shuffled loaders, persistent processes and an incomplete pass | Assert `<order>`, `<processes>` and `<partial pass>` | Refused by exact name; remedies are compared with a plain loop |
+| Four tests of `test_validation_loaders.py`, `test_declared_loader_resumes_from_its_state_dict`, the validation loaders of `test_stored_rules.py` | List the new names (the stored jobs with `--allow-change code`) | The same comparisons |
+| `test_shuffle_buffer_of_a_stream_is_named` | Also expects `<partial pass>` | Still an exact list |
+| `loader_offset_reset_at_end` (tests/programs) | `fault_steps` 18 and 24 become 14 and 20 | Its epoch lost four steps without records, so step 24 no longer exists. The faults still strike batches 2 and 8 of epoch 1. Step 12 still follows the last batch of epoch 0. |
+| `test_changed_input`: eight tests of the function digest, and `function_digests_7c01453.json` | Replaced by three tests of `version` and the confirmation | The digest is deleted. Every edit without a `version` is refused, also behind a wrapper. |
+| `test_shared_datasets`: five tests of the dataset's lock | Replaced by `test_loaders_and_steps_may_share_a_file` | The lock is deleted. It covers two datasets, the step's own seek and stored jobs. Loaders in two threads of the user, and a `GeneratedDataset`, are no longer serialized. |
+| `test_global_draws`, `test_close_does_not_wait_for_a_blocked_transform`, `test_step_does_not_change_the_options_of_a_prefetched_call` | Pass `prefetch=8`, the former default | Same assertions; new cases cover the default. |
+| `test_tokenizer_that_seeds_a_global_generator_is_refused` | Compares the generators' states instead of whole snapshots | Snapshots now name the test's locals. All three generators are still compared. |
+| `test_transform_gets_the_original_record_in_each_epoch` | Nested writes in eight kinds of record | Its expected failures now pass. |
+| The expected failures for Delta Lake, two credentials and an added shard | Assert the refusal and its remedy | They compare the remedy's records with those written. |
+| `test_arithmetic`, `verified_jobs.py` | The `GeneratedDataset` has a `version`. | Same assertions |
+| `test_stored_input_changes` | The edited job uses a dataset class with the same fingerprint. | It still shows that a rollback needs no `--allow-change dataset`. |
+| `known_bugs/clients/compiled_kernels_depend_on_earlier_shapes.py` | Replaced by `test_compiled_shapes` and `test_input_rules` | The script passed. The tests check which kernel each shape gets. |
+| `test_unverified_resume_refuses_a_change_of_the_state_before_the_first_batch` | Resumes with `setup` instead of `state` | Same expected output. It also requires that `state` is refused. |
+| `test_named_groups.py::test_sum_in_place_follows_the_reference_tree` | Calls `ShareGroup.sum_in_place`, because `may_overwrite` is deleted | The same inputs, schedules and reference, through the call that PyTorch uses |
+| `test_shares.py`: the tests of sums, and of gather and broadcast | Also run on the hypercube, on more rank counts, and with a read-only root | Every earlier case remains |
+| `test_values.py::test_all_reduce_refuses_unsupported_values_and_stays_usable` | The refused list is now a set | Lists are supported. `test_nested_sums.py` tests their refusals. |
+
+### Second reading of the library's changed tests
+
+Read by a model that wrote none of these changes.
+
+**Read:** every hunk except import lines of `git diff a9496af 656c58b9 --diff-filter=MD` for tests/unit/{state,data,worker}, tests/fixtures, tests/programs,
+tests/cluster/pytorch and tests/known_bugs.
+**Not read:** the bodies of the eight wholly deleted files; of test_named_state.py, test_consent.py and test_compiled_shapes.py, only the test names;
+tests in other directories (test_lost_variables.py, test_launch_scenarios.py, test_serving.py and others).
+
+#### Weaker than the ordered change requires
+
+| Test | How | Now |
+|---|---|---|
+| `test_seeding_through_a_method_of_the_generator_is_refused`, `test_transform_that_restores_a_generator_runs_between_steps` | An easier seed, and a passing case turned into an expected failure. They hid a regression with default settings. | Restored |
+| Five lock tests of `test_shared_datasets.py` | Deleted as ordered, but the replacement uses no `GeneratedDataset`, which then gave wrong results. | Restored, with the lock |
+| `test_stored_snapshots.py`: `test_new_rate_beyond_the_size_limits_is_refused`, `test_large_list_that_steps_have_changed_resumes_once_confirmed`, `test_key_that_may_be_new_or_deleted_is_refused` | They no longer require the refusal to name the key. Only checkpoints before 0.3.0 are affected, and they are still refused. | Left |
+| `compiled_kernels_depend_on_earlier_shapes.py` | The script is deleted. Its unit replacements check which kernel a custom backend gets, not the bits of Inductor after a resume. | Left. One manual Inductor job with fixed shapes, and one `aot_eager` job with 13 shapes, were exact. |
+| `test_stored_library_job_resumes_to_the_expected_bits` | Every PyTorch job up to 0.3.0 passes `release`, so it does not show that a verified one resumes without the option. `test_version_3_view_that_no_step_verifies_is_refused` covers the decision only. | Left. The fixture's `arithmetic` differs from this machine's, so I could not check it. |
+| `test_tokenizer_that_seeds_a_global_generator_is_refused` | Its reference is now the product's own `record_draws`. | Left; minor |
+
+#### Accepted
+
+- ae779c93: the epoch has 12 batches, and had 16 steps. Steps 18 and 24 were batches 2 and 8 of epoch 1, as 14 and 20 are now. Equivalent.
+- `loader_runs.Run` adds a longer peer, so those tests keep their steps but do not reach an early end of the input. I ran that path
+  with kills at epoch ends, a stop, an archive and an extension: exact.
+- `test_stored_snapshot_resumes` patches `sys.stderr`. A real job with a `Thread` subclass needed no declaration, also in an upgrade.
+- The deleted resumes of 0.2.0's variables (including the one from parity), function digests, recomputed rates and `setdefault` analysis follow from ordered deletions.
+- Each expected failure that left `test_known_issues.py` has a replacement, by its name or by the table above.
