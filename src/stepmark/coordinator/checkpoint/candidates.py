@@ -6,7 +6,7 @@ subset of them that an upload ends with has the tolerance.
 
 import bisect
 import itertools
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -64,7 +64,8 @@ class _Ring:
         self._avoided = [report for report in others if preferences.is_avoided(report)]
 
     def iterate_preferred(self, start: int, count: int) -> Iterator[StorageReport]:
-        yield from self._receivers.iterate_nodes(start / max(1, len(self.reports)), count)
+        if count < len(self._preferred):
+            yield from self._receivers.iterate_nodes(start / max(1, len(self.reports)), count)
         yield from self._rotate_nodes(self._preferred, start)
 
     def list_remaining(self, start: int) -> list[StorageReport]:
@@ -114,7 +115,7 @@ class CandidateChooser:
         self._rings = [_Ring(nodes, preferences) for nodes in sets or [ordered]]
         self._ring_ends = list(itertools.accumulate(weights or [1.0], initial=0.0))
         self._all_nodes = ordered
-        self._placements: dict[tuple[str, float, float], Placement] = {}
+        self._placements: dict[tuple[object, ...], tuple[Placement, set[int]]] = {}
 
     @property
     def has_spares(self) -> bool:
@@ -122,8 +123,25 @@ class CandidateChooser:
 
     def get_placement(self, machine: str, fraction: float, rank_share: float = 0.0) -> Placement:
         """fraction is the rank over the world size, and rank_share the step to the next rank."""
-        if (key := (machine, fraction, rank_share)) not in self._placements:
-            self._placements[key] = self._create_placement(*key)
+        index, fraction = self._locate_fraction(fraction % 1)
+        ring, local = self._rings[index], self._local_nodes.get(machine)
+        start = int(fraction * len(ring.reports))
+        if len(self._rings) == 1:
+            start = ring.machine_indexes.get(machine, start)
+        spare_indexes = self._choose_spares(ring, fraction, rank_share)
+        # Ranks share one placement, unless it has a node of their own machine.
+        shared, node_ids = self._get_cached_placement(index, start, spare_indexes, None)
+        if local is None or not (self._needs_local_node or local.node_id in node_ids):
+            return shared
+        return self._get_cached_placement(index, start, spare_indexes, local)[0]
+
+    def _get_cached_placement(
+        self, index: int, start: int, spare_indexes: range, local: StorageReport | None
+    ) -> tuple[Placement, set[int]]:
+        """Also return the node ids of its candidates."""
+        if (key := (index, start, spare_indexes, local and local.node_id)) not in self._placements:
+            placement = self._create_placement(index, start, spare_indexes, local)
+            self._placements[key] = placement, {holder.node_id for holder in placement.candidates}
         return self._placements[key]
 
     def _locate_fraction(self, fraction: float) -> tuple[int, float]:
@@ -132,28 +150,27 @@ class CandidateChooser:
         index = bisect.bisect_right(ends, fraction * ends[-1], hi=len(self._rings)) - 1
         return index, (fraction * ends[-1] - ends[index]) / (ends[index + 1] - ends[index])
 
-    def _create_placement(self, machine: str, fraction: float, rank_share: float) -> Placement:
-        index, fraction = self._locate_fraction(fraction % 1)
-        ring, local = self._rings[index], self._local_nodes.get(machine)
-        start = int(fraction * len(ring.reports))
-        if len(self._rings) == 1:
-            start = ring.machine_indexes.get(machine, start)
+    def _create_placement(
+        self, index: int, start: int, spare_indexes: range, local: StorageReport | None
+    ) -> Placement:
+        ring = self._rings[index]
         chosen: dict[int, StorageReport] = {}
-        domain_sizes: Counter[str] = Counter()
+        domain_sizes: dict[str, int] = defaultdict(int)
 
         def add_nodes(reports: Iterable[StorageReport], count: int, is_local: bool = False) -> None:
+            count, limit = min(count, self._capacity), self._tolerance.fragments_per_domain
             for report in reports:
-                if len(chosen) >= min(count, self._capacity):
+                if len(chosen) >= count:
                     return
                 domain = report.info.failure_domain
-                has_room = domain_sizes[domain] < self._tolerance.fragments_per_domain
+                has_room = domain_sizes[domain] < limit
                 if has_room and report.node_id not in chosen and (report is local) == is_local:
                     chosen[report.node_id] = report
                     domain_sizes[domain] += 1
 
         if local and self._needs_local_node:
             add_nodes([local], 1, is_local=True)
-        add_nodes(self._iterate_spares(ring, fraction, rank_share), self._max_width)
+        add_nodes((ring.spares[i % len(ring.spares)] for i in spare_indexes), self._max_width)
         add_nodes(ring.iterate_preferred(start, self._max_width - len(chosen)), self._max_width)
         width = max(len(chosen), self._min_width)
         # Every upload to this ring borrows the same nodes, which adds the fewest sets of holders.
@@ -165,25 +182,24 @@ class CandidateChooser:
         )
         add_nodes(remaining, width + REDIRECT_CANDIDATES)
         add_nodes([local] if local else [], width + REDIRECT_CANDIDATES, is_local=True)
+        replaceable = chosen.items() if len(self._by_domain) < len(self._all_nodes) else ()
         return Placement(
             tuple(self._holders[node] for node in chosen),
             self._tolerance.parity_count,
             local.node_id if local else 0,
             self._spare_storage.bytes_per_second if self._spare_storage else None,
-            {n: nodes for n, r in chosen.items() if (nodes := self._list_alternates(r, chosen))},
+            {n: nodes for n, r in replaceable if (nodes := self._list_alternates(r, chosen))},
             width - self._tolerance.parity_count,
         )
 
-    def _iterate_spares(
-        self, ring: _Ring, fraction: float, rank_share: float
-    ) -> Iterator[StorageReport]:
-        """Each rank of the ring takes the next few of its spare nodes."""
-        if self._spare_storage and rank_share:
-            ring_count = len(self._rings)
-            count = min(1.0, self._spare_storage.part_fraction * ring_count) * len(ring.spares)
-            rank = round(fraction / (rank_share * ring_count))
-            for index in range(round(rank * count), round((rank + 1) * count)):
-                yield ring.spares[index % len(ring.spares)]
+    def _choose_spares(self, ring: _Ring, fraction: float, rank_share: float) -> range:
+        """Each rank of the ring takes the next few of its spare nodes. The indexes wrap around."""
+        if not (self._spare_storage and rank_share):
+            return range(0)
+        ring_count = len(self._rings)
+        count = min(1.0, self._spare_storage.part_fraction * ring_count) * len(ring.spares)
+        rank = round(fraction / (rank_share * ring_count))
+        return range(round(rank * count), round((rank + 1) * count))
 
     def _list_alternates(
         self, report: StorageReport, candidates: Collection[int]
