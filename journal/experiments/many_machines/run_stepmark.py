@@ -26,7 +26,8 @@ from stepmark.bench import timing
 from stepmark.bench.pinning import list_children  # The tag `baseline` has it only there.
 
 KINDS = ("kill-worker", "kill-agent", "lose-machine", "pause", "kill-leader", "kill-all")
-KIND_WEIGHTS = (3, 3, 2, 0, 0, 0)
+KINDS += ("destroy-machine",)
+KIND_WEIGHTS = (3, 3, 2, 0, 0, 0, 0)
 PAUSE_SECONDS = 40
 OUTAGE_SECONDS = 10
 DEFERRAL_SECONDS = 30
@@ -158,6 +159,8 @@ class Machine:
                     os.killpg(agent_pid, signal.SIGKILL)
                 else:
                     self.kill_launcher()
+                    if kind == "destroy-machine":
+                        shutil.rmtree(self.command[self.command.index("--dir") + 1])
                     time.sleep(OUTAGE_SECONDS)
                     self.start_launcher()
                 self.worker_pid = None
