@@ -1,4 +1,66 @@
 # Sets of holders
 
-`experiments/holder_sets.py` **simulates** a job's history with the leader's placement code. With 32+8 in disjoint groups, a
-random 5% of 537 and 1,000 machines destroyed a retained object in 0.11% and 0.25% of 40,000 draws, and no 32 neighbours did.
+## Problem
+
+Release 0.4.0 stored each object on ten neighbours of a ring that was sorted by host name. Neighbours often share a rack,
+and a fleet of N machines had N sets of holders, or more with weights. A loss destroys the job if it hits any one set too
+hard, so a [wide code](wide-codes.md) alone is not enough. The target: with 537 and 1,000 machines, a random 5% destroys a
+retained object in at most 0.5% of the draws, and 32 neighbours never do.
+
+## Options
+
+`python -m journal.experiments.holder_sets` **simulates** a job's history with the leader's placement code. Machines join in
+a random order. Each of 24 rounds stores a weighted checkpoint and an output segment of each rank, loses machines, repairs
+their objects and adds replacements. Three rounds lose a random 5%, and three lose 32 neighbours. The job retains two
+checkpoints, two pinned ones and all output. Every object is as wide as the code. Each row has 100,000 random draws, and
+tries every run of 32 neighbours.
+
+| Placement | Random 5% of 537 | Of 1,000 | 32 neighbours of 537 | Of 1,000 |
+|---|---|---|---|---|
+| 8+2, one ring | 97.5% | 99.97% | 99.6% | 99.8% |
+| 16+4, groups | 7.7% | 15% | 0 | 0.4% |
+| 32+8, one ring | 0.83% | 2.2% | 98.5% | 99.2% |
+| 32+8, groups dealt anew after each change | 0.24% | 0.75% | 0 | 0 |
+| **32+8, groups in the record**, three seeds | 0.08 to 0.10% | 0.23 to 0.24% | 0 | 0 |
+| The same with no pin | 0.07% | 0.23% | 0 | 0 |
+| The same with 20 pins | 0.11% | 0.23% | 0 | 0 |
+
+## Decision
+
+The record divides the nodes into disjoint groups as wide as the code, and a rank's number selects its group. The retained
+objects still have 700 to 1,000 distinct sets, but most are subsets of a group, and a subset adds no risk.
+
+- **The groups are in the record.** My first plan dealt the sorted hosts into groups, which needs no state. But one lost host
+  shifts all later ones, and its repair moves only its own group's objects. Output then collects one division for each change.
+- **A short group narrows its code,** down to 24+8, before it borrows nodes. After a loss of 5%, objects are about 30+8.
+- **A rank's own machine is left out** of its upload, which makes that object one fragment narrower if the machine is in its
+  group. Sending such ranks to the next group would load the groups unevenly. If at most `parity_count` + 8 nodes are up, the
+  own machine still holds a fragment: five machines would otherwise store 2+2 and send half as much again.
+
+## Weights
+
+A [gated upload](gated-uploads.md) sends more to the machines that wait longer. That conflicts with groups: if an object takes
+nearly all nodes of its group, they all receive the same bytes.
+
+| Option | Why not, or its result |
+|---|---|
+| Weights over the whole fleet, as before | It is the row "one ring" above. 4 to 5% of the fragments exceed their machine's weight. |
+| Only leave out the slowest fifth of each group | Paced uploads do this. For gated ones, earlier runs had found that leaving out a quarter is not enough. |
+| A narrow code in a wide group, such as 12+8 | It sends a third more bytes. |
+| **Sort each pair of groups by weight, and cut it into sets of 32** | Each set gets ranks by its weight. 11 to 12% of the fragments exceed their machine's weight, and the upload has 1.33 times the parts' bytes, not 1.25. |
+
+These sets change with each checkpoint, so they are not bounded by construction: each retained checkpoint adds its own. But
+nine losses among 32 nodes are about seven times less likely than among 40, and speeds persist, so 20 pins added at most
+0.04 points. Output and repairs, which last longer, always use the groups.
+
+## Costs and limits
+
+- The leader computes the even and the weighted placements of 512 ranks in 0.08 s, not 0.03 s, and those of 16,384 ranks on
+  2,048 machines in 0.5 s, not 0.18 s (measured once each). My first version cached by rank and took 8 s.
+- Both placements take 3.4 kB of each directive, not 1 kB.
+- A spare holds at most one fragment of each object of its group. So in a large fleet, spares no longer take much more than an
+  even share of a paced upload. The effect of this and of the coarser weights on C is **not measured**.
+- A repair avoids the machine that runs it, not the rank's. The tolerance is the same.
+- Groups keep 32 neighbours apart only if there are enough of them: four for an even upload, and about nine for a gated one.
+  A smaller fleet must name its racks with `--failure-domain`.
+- The simulation has no redirected fragments, no named domains, and speeds that are independent of the host's name.

@@ -36,7 +36,7 @@ from tests.unit.storage.fragment_cluster import (
 
 CODES = [(8, 2), (8, 4), (16, 4), (24, 8), (32, 8)]
 SIZES = [400_000_000, 8_000_000, 10_000]
-PROCESS_COUNT, NODES_PER_PROCESS, RUN_COUNT = 10, 4, 5
+PROCESS_COUNT, NODES_PER_PROCESS, RUN_COUNT = 10, 4, 3
 
 
 def serve_fragments(directory, process_index, queue):
