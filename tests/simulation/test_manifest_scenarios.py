@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from stepmark.coordinator.checkpoint import retention
+from stepmark.coordinator.checkpoint import repair_scope, retention
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import RELAY_FAN_OUT, ManifestContents, WriteManifests, WriteRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
@@ -12,6 +12,7 @@ from tests.simulation.domain_faults import assign_domains, wipe_domains
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     drop_writes_to,
+    has_full_redundancy,
     heal_network,
     start_cluster,
     stop_and_shut_down,
@@ -47,7 +48,7 @@ def get_live_digests(cluster):
 
 
 def get_status(cluster):
-    return cluster.find_leader().get_status()
+    return (cluster.find_leader() or cluster.list_nodes("coordinator")[0]).get_status()
 
 
 def assert_no_checkpoint(cluster):
@@ -289,6 +290,30 @@ def test_record_does_not_grow_with_the_milestones():
     cluster.run_to_end()
     assert sum(checkpoint.is_milestone for checkpoint in cluster.checker.newest.checkpoints) == 130
     assert measure_record() < size + 200
+
+
+@pytest.mark.parametrize("fault", ["destroy", "wipe", "delete", "drain"])
+def test_old_milestones_are_repaired_a_few_at_a_time_and_count_meanwhile(monkeypatch, fault):
+    monkeypatch.setattr(repair_scope, "MAX_EXAMINED_PARTS", 2)
+    cluster = start_cluster(storage_nodes=6, step_count=STEP_COUNT, options={"milestone_steps": 2})
+    cluster.run_until_step(20)
+    host = cluster.list_hosts("storage")[0]
+    if fault == "drain":
+        cluster.send_command(Command("drain", machine=host.name))
+        cluster.run_until(lambda: get_status(cluster).drained)
+    if fault == "delete":
+        fragments = sorted(host.disk.fragments)[:8]
+        cluster.delete_fragments(host.disk, fragments)
+        host.find_acceptor().discard_if_damaged(fragments)
+    elif fault == "wipe":
+        cluster.replace_disk(host)
+        cluster.start(host)
+    else:
+        cluster.destroy_host(host)
+    if fault != "drain":
+        cluster.run_until(lambda: get_status(cluster).redundancy == 1)
+        cluster.run_until(lambda: get_status(cluster).redundancy == 2)
+    assert has_full_redundancy(cluster)
 
 
 def test_milestones_beyond_the_limit_on_parts_are_skipped(monkeypatch):

@@ -176,7 +176,9 @@ class ArchiveSchedule:
         sources = [*self._committed.iterate_output_objects(), *self.copy.checkpoint.list_objects()]
         for task in self.copy.get_tasks().values():
             sources += task.work.sources if isinstance(task.work, CopyObject) else ()
-        live_keys = {stored.key for stored in record.iterate_objects()}
+        attempts = {stored.key[:2] for stored in sources}
+        related = tuple(c for c in record.checkpoints if attempts & c.object_summary.attempts)
+        live_keys = {s.key for s in replace(record, checkpoints=related).iterate_objects()}
         return tuple(sorted({stored.key for stored in sources} - live_keys))
 
     def _complete_copy(

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.checkpoint.compaction import apply_merge, find_segments_to_merge
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
 from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.repair_scope import choose_repair_scope
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_loss_accepted
 from stepmark.errors import StepmarkError
@@ -84,7 +85,19 @@ class Rewrites:
         if self._planned_for == inputs:
             return
         self._planned_for = inputs
-        objects = {stored.key: stored for stored in record.iterate_objects()}
+
+        def is_repairable(stored: StoredObject) -> bool:
+            """A drain also waits for objects with more than parity_count parity fragments."""
+            is_redundant = storage.has_full_redundancy(stored, recently_absent)
+            if is_redundant and not storage.has_unusable_holder(stored, recently_absent):
+                return False
+            return storage.may_be_readable(record, stored) if stored.holders else not record.outcome
+
+        keys = [source.key for task in self.tasks.values() for source in task.rewrite.sources]
+        nodes = self._context.registry.storage
+        scope = choose_repair_scope(record, nodes, keys, is_repairable)
+        examined = replace(record, checkpoints=scope.checkpoints)
+        objects = {stored.key: stored for stored in examined.iterate_objects()}
         self._live_keys = set(objects)
         for task in self.tasks.values():
             if self._has_live_sources(task):  # A holder may have returned, or moved.
@@ -101,26 +114,15 @@ class Rewrites:
             if redundancies[stored.key] < 0 and stored.holders and storage.is_lost(stored)
         }
         ignored = {key for key in lost_output if is_loss_accepted(self._context, record, key)}
-        self.redundancy = min(
-            (r for k, r in redundancies.items() if k not in ignored), default=None
-        )
+        counted = [r for key, r in redundancies.items() if key not in ignored]
+        counted += map(storage.get_reported_redundancy, scope.samples)
+        self.redundancy = min(counted, default=None)
         self.import_count = sum(not stored.holders for stored in objects.values())
-
-        def needs_repair(stored: StoredObject) -> bool:
-            """A drain also waits for objects with more than parity_count parity fragments."""
-            is_redundant = storage.has_full_redundancy(stored, recently_absent)
-            return not is_redundant or storage.has_unusable_holder(stored, recently_absent)
-
-        damaged = [
-            stored
-            for stored in objects.values()
-            if needs_repair(stored)
-            and (storage.may_be_readable(record, stored) if stored.holders else not record.outcome)
-        ]
+        damaged = list(filter(is_repairable, objects.values()))
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
         self._has_deadline = any(not leaving_nodes.isdisjoint(s.holders) for s in damaged)
         if self._has_deadline:
-            _sort_by_urgency(damaged, record, storage)
+            _sort_by_urgency(damaged, examined, storage)
         self._plans = [((stored,), (stored.size,)) for stored in damaged]
         for segments in () if self.import_count or record.outcome else record.outputs.values():
             if merged := find_segments_to_merge(segments, lost_output):

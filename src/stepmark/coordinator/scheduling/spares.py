@@ -50,7 +50,7 @@ def plan_spare_storage(
 ) -> SpareStorage | None:
     """Return None unless machines without a rank can take more than an even share."""
     config, nodes = context.config, context.registry.storage
-    size = max((count_stored_bytes(c.list_objects()) for c in record.checkpoints), default=0)
+    size = max((c.object_summary.stored_bytes for c in record.checkpoints), default=0)
     rank_machines = {report.info.machine for report in group.reports}
     data_count = config.data_fragments or get_default_data_count(record.parity_count)
     width = data_count + record.parity_count
