@@ -57,7 +57,7 @@ WRAP(ssize_t, sendfile64, READ, d, NULL, (int t, int d, off64_t *o, size_t n), (
 WRAP(ssize_t, write, WRITE, d, NULL, (int d, const void *b, size_t n), (d, b, n))
 WRAP(ssize_t, pwrite64, WRITE, d, NULL, (int d, const void *b, size_t n, off64_t o), (d, b, n, o))
 WRAP(int, fsync, SYNC, d, NULL, (int d), (d))
-WRAP(int, rename, RENAME, -1, p, (const char *p, const char *q), (p, q))
+WRAP(int, rename, RENAME, -1, strstr(q, "/manifests/") ? q : p, (const char *p, const char *q), (p, q))
 WRAP(int, unlink, DELETE, -1, p, (const char *p), (p))
 WRAP(int, mkdir, CREATE, -1, p, (const char *p, mode_t m), (p, m))
 WRAP(int, stat64, STAT, -1, p, (const char *p, struct stat64 *s), (p, s))

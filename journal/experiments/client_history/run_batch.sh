@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# run_batch.sh DIRECTORY FIRST_SEED [SECONDS [COMMIT]]: records and checks four schedules at once. Exits 1 on a violation.
+# It runs copies of COMMIT's src/ and of these scripts. With OLD_CLI, that `stepmark` begins the fourth job.
+set -eu
+here=$(dirname "$(realpath "$0")")
+repository=$(git -C "$here" rev-parse --show-toplevel)
+directory=$(realpath -m "$1") seed=$2 seconds=${3:-150} commit=$(git -C "$repository" rev-parse --short "${4:-HEAD}")
+copy=$directory/source-$seed python=$repository/.venv/bin/python
+mkdir -p "$copy"
+git -C "$repository" archive "$commit" src | tar x -C "$copy"
+cp "$here"/*.py "$here"/*.c "$copy"
+export PYTHONPATH=$copy/src PYTHONPYCACHEPREFIX=$directory/pycache HISTORY_COORDINATORS=3
+
+run_schedule() {
+    HISTORY_LAYOUT=$2 "$python" "$copy/recorder.py" "$directory" "$1" "$seconds"
+    "$python" "$copy/checker.py" "$directory/$1"
+}
+
+echo "commit $commit"
+uneven_layouts=(racks4_2_1 racks3_3_2 uneven_racks) process_ids=() exit_code=0
+run_schedule "$seed" fleet12_no_spare & process_ids+=($!)
+run_schedule $((seed + 1)) racks10_1_1 & process_ids+=($!)
+run_schedule $((seed + 2)) "${uneven_layouts[seed % 3]}" & process_ids+=($!)
+HISTORY_OLD_CLI=${OLD_CLI:-} run_schedule $((seed + 3)) fleet12 & process_ids+=($!)
+for process_id in "${process_ids[@]}"; do
+    wait "$process_id" || exit_code=1
+done
+exit $exit_code
