@@ -509,3 +509,29 @@ There was no violation in 4,158 steps, 160 restores, 16 commits (10 gated), 2,57
 
 Commit `f87181d`, which differs from `de5ee96` only by a [reverted rule](comparison-64.md#one-core-and-one-machine), passed 16 of 16
 schedules from seed 70,000.
+
+## Client histories for 0.5.0
+
+[`experiments/client_history`](experiments/client_history/README.md) now also destroys 5 of 12 machines after SIGTERM, 3 of 12 without
+notice, and one domain while another is cut off. It damages and stalls manifest files, and continues a killed job of 0.4.0.
+A sampler reads the disks every 40 ms, and counts a manifest's copies as soon as one node has accepted its record.
+Steps sleep, so these are control-plane tests.
+
+| Source | Seeds | Requests | Faults | Manifests | Violations |
+|---|---|---|---|---|---|
+| `1ab7bc6`, earlier episodes | 80,001 and 80,002 | 745 | 69 | | 1 wrong check |
+| Drafts of `da4f22d`, without wide codes | 80,003 and 80,004 (earlier episodes); 80,012 to 80,014 | 1,581 | 154 | 369 | 1 wrong check |
+| `5e74cc0`, without manifest files | 80,011 | 224 | 52 | | Only `no_manifest_sample`, as expected |
+
+Each job finished with the model's state and output. Two checks contradicted the manual:
+
+- 80,001: a machine that restarted just after the job had finished exited 75. `exit_code` now accepts that from a command that started
+  in the last episode and ran no rank, and rejects 0 from one that started after a client had seen `finished`.
+- 80,003: `hold` required progress while the only coordinator was cut off. The check is unchanged, and batches use three coordinators.
+
+The checker omits:
+
+- Syncs. A kill keeps the page cache, so the sampler shows only that a file was written.
+- Whether a node that the record omits was unavailable for three failure timeouts. Any fault of the last 20 s excuses the omission.
+- Whether a job that stopped after a mass notice could have continued, and a notice that is too short for the data: a state has under 15 MB.
+- Codes wider than 8+3, and holder groups. These runs also had no S3 archive.
