@@ -522,6 +522,7 @@ Steps sleep, so these are control-plane tests.
 | `1ab7bc6`, earlier episodes | 80,001 and 80,002 | 745 | 69 | | 1 wrong check |
 | Drafts of `da4f22d`, without wide codes | 80,003 and 80,004 (earlier episodes); 80,012 to 80,014 | 1,581 | 154 | 369 | 1 wrong check |
 | `5e74cc0`, without manifest files | 80,011 | 224 | 52 | | Only `no_manifest_sample`, as expected |
+| `a655c65`, with all features | 80,020 to 80,023 | 680 | 78 | 200 | 1 `no_redundancy` |
 
 Each job finished with the model's state and output. Two checks contradicted the manual:
 
@@ -529,7 +530,10 @@ Each job finished with the model's state and output. Two checks contradicted the
   in the last episode and ran no rank, and rejects 0 from one that started after a client had seen `finished`.
 - 80,003: `hold` required progress while the only coordinator was cut off. The check is unchanged, and batches use three coordinators.
 
-The checker omits:
+In 80,020, a machine lost power 0.2 s after SIGTERM and restarted 4 s later. The pending drain then removed the restarted machine.
+The job ran on with `redundancy` 3 and 11 voters, while the recorder waited 70 s for 12. The check is unchanged.
+
+The checker detects all 23 planted violations. It omits:
 
 - Syncs. A kill keeps the page cache, so the sampler shows only that a file was written.
 - Whether a node that the record omits was unavailable for three failure timeouts. Any fault of the last 20 s excuses the omission.
