@@ -79,6 +79,12 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [early-refusals.md](early-refusals.md) | When to fail a job that cannot resume |
 | [user-code-thread.md](user-code-thread.md) | Running transforms and user datasets in the step's thread |
 | [archive-trust.md](archive-trust.md) | The classes and functions that an archive may name |
+| [manifest-files.md](manifest-files.md) | Manifests as files outside the record |
+| [wide-codes.md](wide-codes.md) | Codes that follow the size of the fleet |
+| [holder-sets.md](holder-sets.md) | Few, spread sets of holders |
+| [notices.md](notices.md) | Moving data before a signalled machine exits |
+| [packed-ranks.md](packed-ranks.md) | A prototype of several ranks on a surviving machine |
+| [lazy-collectives.md](lazy-collectives.md) | Lazy connections, and the hypercube in large groups |
 | [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [library-review.md](library-review.md) | Library assumptions |
 | [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |

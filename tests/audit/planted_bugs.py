@@ -133,8 +133,8 @@ BUGS = {
         ),
     ),
     "timeline_lost_with_leader": PlantedBug(
-        "coordinator/recovery/failure_recorder.py",
-        "LiveTimeline(record.timeline)",
+        "coordinator/events.py",
+        "LiveTimeline(encoded)",
         "LiveTimeline()",
         "failures_counted",
         create_directed_scenario(["kill_worker", "kill_leader"] * 2, step_seconds=0.1),

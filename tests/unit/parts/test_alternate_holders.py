@@ -34,6 +34,7 @@ def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc", ab
             disk_is_healthy=True,
             can_read_disk=True,
             confirmed=True,
+            is_catching_up=False,
         )
         for holder in storage.holders[:6]
     }
