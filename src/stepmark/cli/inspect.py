@@ -31,7 +31,7 @@ from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.run_directory import count_nodes_per_disk
-from stepmark.reader.verify import measure_redundancy, verify_job
+from stepmark.reader.verify import measure_redundancy, verify_job, verify_manifests
 
 JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
 
@@ -183,13 +183,15 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
             checkpoint = job.get_view().record.get_newest_checkpoint()
             with keep_readable(job, checkpoint.step if checkpoint else None):
                 results = verify_job(job)
-                redundancy = measure_redundancy(job, results)
+                manifests = verify_manifests(job)
+                redundancy = measure_redundancy(job, [*results, *manifests])
     except UnreachableError as error:
         print(escape_controls(f"not verified: {error}"), file=sys.stderr)
         raise typer.Exit(os.EX_TEMPFAIL) from None
     _warn_of_unproven_step(job)
     nodes_per_disk = count_nodes_per_disk(job.local_dir) if job.local_dir else None
     problems = [problem for health in results for problem in health.problems]
+    problems += (problem for health in manifests for problem in health.problems)
     lost_count = sum(health.is_lost for health in results)
     unreachable_count = sum(health.redundancy < 0 for health in results) - lost_count
     if unreachable_count:

@@ -4,7 +4,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -15,7 +15,12 @@ from stepmark.parts.messages import Refusal, RefusedError
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import ControlRecord, FragmentId, has_majority, has_quorum
-from stepmark.reader.manifests import MissingManifestError, RecordResolver, read_from_directory
+from stepmark.reader.manifests import (
+    ManifestSource,
+    MissingManifestError,
+    RecordResolver,
+    read_from_directory,
+)
 from stepmark.reader.run_directory import list_storage_directories, list_witness_directories
 from stepmark.storage.control_files import read_committed_record, read_state
 from stepmark.storage.fragment_store import open_fragment
@@ -68,7 +73,7 @@ def find_committed_record(
 ) -> ControlRecord | None:
     """Return the newest record that the files prove to be committed, in its resolved form."""
     resolver = resolver or RecordResolver()
-    sources = [partial(read_from_directory, path) for path in list_storage_directories(run_dir)]
+    sources = _list_manifest_sources(run_dir)
     failed_version = None
     while record := _find_replicated_record(run_dir):
         try:
@@ -78,6 +83,18 @@ def find_committed_record(
                 raise
             failed_version = record.version
     return None
+
+
+def list_manifest_digests(run_dir: Path) -> list[bytes]:
+    """Return the committed record's manifest files, or none if a running job has retired them."""
+    with suppress(MissingManifestError):
+        if record := _find_replicated_record(run_dir):
+            return RecordResolver().list_file_digests(record, _list_manifest_sources(run_dir))
+    return []
+
+
+def _list_manifest_sources(run_dir: Path) -> list[ManifestSource]:
+    return [partial(read_from_directory, path) for path in list_storage_directories(run_dir)]
 
 
 def _find_replicated_record(run_dir: Path) -> ControlRecord | None:

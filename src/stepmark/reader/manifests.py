@@ -37,6 +37,14 @@ class RecordResolver:
         with self._lock:
             return self._load_catalog(record.catalog.digest, list(sources)).resolve_record(record)
 
+    def list_file_digests(
+        self, record: ControlRecord, sources: Iterable[ManifestSource]
+    ) -> list[bytes]:
+        if record.catalog is None:
+            return []
+        with self._lock:
+            return list(self._load_catalog(record.catalog.digest, list(sources)).files)
+
     def _load_catalog(self, digest: bytes, sources: list[ManifestSource]) -> Catalog:
         while (catalog := self._loader.load_catalog(digest)) is None:
             missing = self._loader.missing_digests

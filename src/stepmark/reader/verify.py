@@ -16,10 +16,12 @@ from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import ControlRecord, StoredObject, describe_gap
 from stepmark.quorum.redundancy import compute_voter_redundancy
+from stepmark.reader.disk import list_manifest_digests
 from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job, UnreachableError
 from stepmark.reader.run_directory import list_storage_directories, read_launch_info
 from stepmark.reader.view import CommittedView
 from stepmark.storage.control_files import read_state
+from stepmark.storage.manifest_directory import MANIFEST_DIRECTORY, read_manifest_file
 
 PARALLEL_OBJECTS = 4
 MAX_ROUNDS = 20
@@ -37,6 +39,13 @@ class ObjectHealth:
     @property
     def is_lost(self) -> bool:
         return self.redundancy + self.unreachable_count < 0
+
+
+@dataclass(frozen=True)
+class ManifestHealth:
+    redundancy: int
+    """How many more copies of the file may be lost."""
+    problems: list[str]
 
 
 def verify_job(job: Job) -> list[ObjectHealth]:
@@ -61,6 +70,24 @@ def verify_job(job: Job) -> list[ObjectHealth]:
         _request_scrub(job, job.local_dir, view, damaged)
     gaps = [ObjectHealth(s.stored, -1, [describe_gap(s)]) for s in view.record.list_output_gaps()]
     return [*results.values(), *gaps]
+
+
+def verify_manifests(job: Job) -> list[ManifestHealth]:
+    """Check each copy in a local run directory. Remote nodes check and repair their own."""
+    if job.local_dir is None:
+        return []
+    directories = list_storage_directories(job.local_dir)
+    parity_count, results = job.get_view().record.parity_count, {}
+    for digest in list_manifest_digests(job.local_dir):
+        name = f"{MANIFEST_DIRECTORY}/{digest.hex()}"
+        lacking = [path for path in directories if read_manifest_file(path, digest) is None]
+        redundancy = len(directories) - len(lacking) - 1
+        # A commit needs the file only on a majority, so a node may never have received it.
+        damaged = [path for path in lacking if redundancy < parity_count or (path / name).exists()]
+        problems = [f"{name} on {path.name} is missing or corrupt" for path in damaged]
+        results[digest] = ManifestHealth(redundancy, problems)
+    # A running job may have retired some of them meanwhile.
+    return [results[digest] for digest in list_manifest_digests(job.local_dir) if digest in results]
 
 
 def check_checkpoint_readable(view: CommittedView, step: int) -> None:
@@ -90,7 +117,7 @@ def _iterate_replacements(
                     yield other.stored
 
 
-def measure_redundancy(job: Job, results: Iterable[ObjectHealth]) -> int | None:
+def measure_redundancy(job: Job, results: Iterable[ObjectHealth | ManifestHealth]) -> int | None:
     """Return how many domains can be lost with every object and a majority of the voters left."""
     redundancy = min((health.redundancy for health in results), default=None)
     if redundancy is None or redundancy <= 0:
