@@ -342,8 +342,9 @@ def test_two_own_disks_refuse_a_copy_that_holds_its_whole_checkpoint(node_count,
     cluster.run_to_end()
 
 
-def test_two_old_images_of_an_earlier_launch_join_once_the_job_runs():
-    cluster = start_stopped_cluster(7)
+@pytest.mark.parametrize("node_count", [5, 7])
+def test_two_old_images_of_an_earlier_launch_join_once_the_job_runs(node_count):
+    cluster = start_stopped_cluster(node_count)
     images = {host: host.disk.create_image() for host in cluster.list_hosts("storage")[:2]}
     cluster.relaunch_job()
     cluster.run_until_step(20)
@@ -353,8 +354,9 @@ def test_two_old_images_of_an_earlier_launch_join_once_the_job_runs():
     cluster.relaunch_job()
     assert_no_commit(cluster)
     advice = "if instead host0-storage, host1-storage have old disk images"
+    advice += ", restart the job without them, with --accept-bare-majority if it then waits"
     assert all(advice in status.message for status in cluster.list_statuses())
-    cluster.relaunch_job()
+    cluster.relaunch_job(accept_bare_majority=node_count == 5)
     cluster.cut_power(*images)
     cluster.run_until_step(30)
     cluster.start(*images)

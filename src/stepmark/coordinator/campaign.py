@@ -101,7 +101,8 @@ class Campaign:
             if originals := self._copied_disks.original_names:
                 message += (
                     f"; if instead {join_names(originals)} have old disk images, "
-                    "restart the job without them, and start them once it runs"
+                    "restart the job without them, with --accept-bare-majority if it then waits, "
+                    "and start them once it runs"
                 )
             return message
         duplicates = self._registry.list_proven_duplicates()
