@@ -11,6 +11,7 @@ from stepmark.parts.messages import (
     CheckFragment,
     FragmentHeader,
     ReadFragment,
+    ReadRange,
     Refusal,
     RefusedError,
 )
@@ -59,12 +60,23 @@ class RemoteFragmentSource:
     def get_name(self, node_id: int) -> str:
         return self._holders[node_id].name
 
+    def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
+        return self._send_request(ReadFragment(self.job_id, self.generation, fragment), node_id)
+
+    def open_range(
+        self, fragment: FragmentId, node_id: int, offset: int, size: int, as_digests: bool
+    ) -> AbstractContextManager[OpenFragment]:
+        request = ReadRange(self.job_id, self.generation, fragment, offset, size, as_digests)
+        return self._send_request(request, node_id)
+
     @contextmanager
-    def open(self, fragment: FragmentId, node_id: int) -> Iterator[OpenFragment]:
+    def _send_request(
+        self, request: ReadFragment | ReadRange, node_id: int
+    ) -> Iterator[OpenFragment]:
         with self._pool.borrow_connection(
             self._get_address(node_id), self.timeout_seconds
         ) as connection:
-            send_message(connection, ReadFragment(self.job_id, self.generation, fragment))
+            send_message(connection, request)
             reply = receive_message(connection, _REPLY_DECODER)
             if isinstance(reply, Refusal):
                 raise RefusedError(reply)

@@ -3,6 +3,7 @@
 write: WriteFragment, <- Accepted, raw bytes, FragmentEnd, <- Accepted (verified and synced)
        A gated write also gets Credit messages between the two Accepted.
 read:  ReadFragment, <- FragmentHeader, <- raw bytes
+range: ReadRange, <- FragmentHeader, <- raw bytes, or the digests of their blocks
 """
 
 from typing import Annotated, Literal
@@ -43,6 +44,18 @@ class ReadFragment(Struct, frozen=True, tag=True):
     fragment: FragmentId
 
 
+class ReadRange(Struct, frozen=True, tag=True):
+    """The fragment's digest does not cover a range, so the reader must verify it."""
+
+    job_id: int
+    generation: int | None
+    fragment: FragmentId
+    offset: Annotated[int, Meta(ge=0)]
+    size: Annotated[int, Meta(gt=0)]
+    as_digests: bool = False
+    """Send only the digest of each block. offset is then a multiple of 4096."""
+
+
 class CheckFragment(Struct, frozen=True, tag=True):
     """Asks the node to scrub a fragment that a reader found corrupt. It has no reply."""
 
@@ -70,4 +83,4 @@ class RefusedError(OSError):
         self.reason = refusal.reason
 
 
-FragmentRequest = WriteFragment | ReadFragment | CheckFragment
+FragmentRequest = WriteFragment | ReadFragment | ReadRange | CheckFragment

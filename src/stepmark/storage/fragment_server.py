@@ -12,6 +12,7 @@ from functools import partial
 import msgspec
 
 from stepmark.errors import CorruptionError
+from stepmark.parts.blocks import BlockView
 from stepmark.parts.messages import (
     Accepted,
     CheckFragment,
@@ -19,6 +20,7 @@ from stepmark.parts.messages import (
     FragmentHeader,
     FragmentRequest,
     ReadFragment,
+    ReadRange,
     Refusal,
     WriteFragment,
 )
@@ -33,7 +35,6 @@ from stepmark.quorum.messages import (
     WriteManifests,
     WriteRecord,
 )
-from stepmark.quorum.record import FragmentId
 from stepmark.storage.credits import GatedReceiver
 from stepmark.storage.fragment_store import FragmentStore, open_fragment, read_uncached
 from stepmark.storage.machine import StorageMachine
@@ -110,17 +111,20 @@ class FragmentServer:
         return ManifestContents(()) if refusal else self._manifests.read_files(request)
 
     def _handle_transfer(
-        self, connection: socket.socket, request: ReadFragment | WriteFragment
+        self, connection: socket.socket, request: ReadFragment | ReadRange | WriteFragment
     ) -> Refusal | None:
         with self._lock:
             refusal = self._machine.check_access(request.job_id, request.generation)
         if refusal:
             return refusal
-        if isinstance(request, ReadFragment):
-            return self._serve_read(connection, request.fragment)
-        return self._serve_write(connection, request)
+        if isinstance(request, WriteFragment):
+            return self._serve_write(connection, request)
+        return self._serve_read(connection, request)
 
-    def _serve_read(self, connection: socket.socket, fragment: FragmentId) -> Refusal | None:
+    def _serve_read(
+        self, connection: socket.socket, request: ReadFragment | ReadRange
+    ) -> Refusal | None:
+        fragment = request.fragment
         with ExitStack() as resources:
             try:
                 file, header = resources.enter_context(
@@ -134,7 +138,13 @@ class FragmentServer:
                 return Refusal("unreadable", str(error))
             send_message(connection, header)
             try:
-                if header.size and _send_data(connection, file, header) != header.size:
+                if isinstance(request, ReadRange):
+                    is_complete = _send_range(connection, file, request) == request.size
+                else:
+                    is_complete = (
+                        not header.size or _send_data(connection, file, header) == header.size
+                    )
+                if not is_complete:
                     raise ConnectionAbortedError(f"{fragment} was truncated during the read")
             except OSError as error:  # The reader would take a refusal for the fragment's data.
                 if not isinstance(error, ConnectionError | TimeoutError):
@@ -198,3 +208,14 @@ def _send_data(connection: socket.socket, file: io.FileIO, header: FragmentHeade
     if is_encrypted and header.fragment.key.kind != "share":
         return read_uncached(file, header.size, connection.sendall)
     return connection.sendfile(file, 0, header.size)
+
+
+def _send_range(connection: socket.socket, file: io.FileIO, request: ReadRange) -> int:
+    """Return how many of the range's bytes the file had."""
+
+    def send_digests(data: memoryview) -> None:
+        connection.sendall(b"".join(BlockView(data).compute_block_digests()))
+
+    if request.as_digests:
+        return read_uncached(file, request.size, send_digests, start=request.offset)
+    return connection.sendfile(file, request.offset, request.size)

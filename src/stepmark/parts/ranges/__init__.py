@@ -1,0 +1,1 @@
+"""Reads verified byte ranges of a checkpoint's parts. See journal/resizing.md."""
