@@ -62,6 +62,8 @@ class Host:
     """With the buffers, it outlives an agent, but not a power loss."""
     slowness: float = 1.0
     has_target: bool = True
+    parent: "Host | None" = None
+    """This host models only the extra agent of parent, whose name and network it shares."""
     failure_domain: str | None = None
 
     def get_domain(self) -> str:

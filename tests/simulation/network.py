@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from stepmark.protocol.control import CoordinatorList
+from stepmark.protocol.packing import format_extra_agent_name
 from stepmark.quorum.messages import NodeInfo
 from tests.simulation.event_loop import EventLoop, Host, Process
 
@@ -13,6 +14,7 @@ if TYPE_CHECKING:
     from tests.simulation.cluster import Cluster
 
 PORTS = {"storage": 1, "coordinator": 2, "agent": 3, "witness": 4}
+EXTRA_AGENT_PORT = 5
 MessageFilter = Callable[["Node", "Node", object], object]
 """Called with the source, the target and the message. A true result drops the message."""
 
@@ -30,7 +32,8 @@ class Network:
         self._random = rng.random
 
     def is_blocked(self, source: Host, target: Host) -> bool:
-        return any((source, target) in partition for partition in self.partitions)
+        link = (source.parent or source, target.parent or target)
+        return any(link in partition for partition in self.partitions)
 
     def can_connect(self, first: Host, second: Host) -> bool:
         return not (self.is_blocked(first, second) or self.is_blocked(second, first))
@@ -63,10 +66,10 @@ class Node(Process, ABC):
         self.info = NodeInfo(
             process_id=1 + cluster.rng.getrandbits(62),
             launch_id=cluster.launch_id,
-            name=f"{host.name}-{role}",
+            name=format_extra_agent_name(host.name, 0) if host.parent else f"{host.name}-{role}",
             machine=host.name,
             failure_domain=host.get_domain(),
-            address=(host.name, PORTS[role]),
+            address=(host.name, EXTRA_AGENT_PORT if host.parent else PORTS[role]),
             has_target=host.has_target,
         )
         self.coordinator_addresses = host.seed_addresses

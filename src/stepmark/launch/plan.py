@@ -37,6 +37,7 @@ from stepmark.transport.sockets import Address, create_listener
 from stepmark.transport.tokens import check_token_strength, read_secret
 
 LOOPBACK = "127.0.0.1"
+LOOPBACK_HOSTS = (LOOPBACK, "localhost")
 MAX_COPY_THREADS = 4
 PORT_TIMEOUT_SECONDS = 10.0
 """The workers of a killed launcher hold its ports until the kernel has freed their memory."""
@@ -62,6 +63,7 @@ class LaunchPlan:
     launch_id: int = field(default_factory=lambda: 1 + secrets.randbits(62))
     failure_domains: dict[str, str] = field(default_factory=dict)
     """See LaunchInfo.failure_domains."""
+    bind_host: str = LOOPBACK
 
     def add_node(
         self, role: Role, name: str, directory: str, bind: Address, host: str, domain: str | None
@@ -103,7 +105,7 @@ class LaunchPlan:
     def add_gate(self) -> None:
         """Let the machine's ranks tell its agents and its storage node when they wait."""
         slots = {n.name: i for i, n in enumerate(n for n in self.nodes if n.role == "agent")}
-        gate = create_gate(max(1, len(slots)))
+        gate = create_gate(max(1, 2 * len(slots)))  # The second half is for extra agents.
         for descriptor in (gate.memory, gate.event):
             self.resources.callback(os.close, descriptor)
         self.nodes = [replace(n, gate=replace(gate, slot=slots.get(n.name, 0))) for n in self.nodes]
@@ -192,11 +194,11 @@ def plan_machine(
     host, port = options.host, options.port
     own_entry = next((entry for entry in options.join if _is_same(entry, (host, port))), None)
     plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
-    plan.job_id = job_id
+    plan.job_id, plan.bind_host = job_id, options.bind_host
     plan.failure_domains = _merge_failure_domains(run_dir, options)
 
     # No other machine reaches LOOPBACK, so each command there counts as one, as in a local run.
-    domain = plan.failure_domains.get(host, None if host in (LOOPBACK, "localhost") else host)
+    domain = plan.failure_domains.get(host, None if host in LOOPBACK_HOSTS else host)
 
     def add_node(role: Role, directory: str, offset: int, advertised_host: str = host) -> None:
         bind, name = (options.bind_host, port + offset), f"{plan.machine}/{directory}"

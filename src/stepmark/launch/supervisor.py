@@ -49,7 +49,7 @@ class _Slot:
 
 
 def _add_memory(config: NodeConfig) -> NodeConfig:
-    if config.role != "agent":
+    if config.role != "agent" or config.job.target is None:
         return config
     count = config.job.snapshot_buffers if config.job.uses_local_snapshots else 2
     buffers = tuple(create_memory_file("stepmark-snapshot") for _ in range(count))
@@ -138,7 +138,11 @@ class Supervisor:
             slot.start_time = time.monotonic() + slot.restart_delay
 
     def add_node(self, config: NodeConfig) -> None:
-        self._slots.append(_Slot(replace(config, job_id=self._job_id or config.job_id)))
+        config = replace(config, job_id=self._job_id or config.job_id)
+        self._slots.append(_Slot(_add_memory(config)))
+
+    def remove_node(self, name: str) -> None:
+        self._stop_slots([slot for slot in self._slots if slot.config.name == name], 0.0)
 
     def bind_nodes(self, job_id: int) -> None:
         """The job exists, so a coordinator that restarts must never create it again.
@@ -154,7 +158,10 @@ class Supervisor:
         self, roles: Collection[Role], timeout_seconds: float = EXIT_TIMEOUT_SECONDS
     ) -> None:
         """End the nodes with these roles for good, by force after timeout_seconds."""
-        running = [s for s in self._slots if s.config.role in roles and s.process]
+        self._stop_slots([s for s in self._slots if s.config.role in roles], timeout_seconds)
+
+    def _stop_slots(self, slots: Sequence[_Slot], timeout_seconds: float) -> None:
+        running = [slot for slot in slots if slot.process]
         for slot in running:
             if slot.connection:
                 slot.connection.close()
@@ -164,10 +171,10 @@ class Supervisor:
         _wait_for_exits(running, KILL_TIMEOUT_SECONDS)
         for slot in running:
             self._reap_node(slot)
-        for slot in self._slots:
-            for descriptor in _list_memory_descriptors(slot.config) * (slot.config.role in roles):
+        for slot in slots:
+            for descriptor in _list_memory_descriptors(slot.config):
                 os.close(descriptor)
-        self._slots = [slot for slot in self._slots if slot.config.role not in roles]
+        self._slots = [slot for slot in self._slots if slot not in slots]
 
     def _start_node(self, slot: _Slot) -> None:
         # A new storage node would fence that of the lease's new holder.

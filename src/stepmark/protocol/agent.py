@@ -15,6 +15,7 @@ from stepmark.protocol.archive import (
 )
 from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.launch import LaunchRequirements
+from stepmark.protocol.packing import MemoryReport
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
 from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
 from stepmark.quorum.launch_options import LaunchOptions
@@ -368,6 +369,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     first_input: FirstInput | None = None
     has_restored: bool = False
     """A buffer holds the verified part of the assignment, so its objects are read no more."""
+    memory: MemoryReport | None = None
+    """None in a local cluster."""
     restore_error: str = ""
     """Why the download of the part is being retried."""
     suspended_seconds: float = math.inf

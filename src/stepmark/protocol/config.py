@@ -84,6 +84,8 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     upload_bytes_per_second: float | None = None
     """None derives it from the measured cost; see journal/upload-pacing.md."""
     background_copy: bool = True
+    pack_ranks: bool = True
+    """Whether this machine may start extra agents. See journal/packed-ranks.md."""
     speed_sample_seconds: float = SPEED_SAMPLE_SECONDS
     """It has no option. The simulator shortens it, as it does the steps."""
     scrub_seconds: float = 600.0

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.protocol.text import get_natural_order
 from stepmark.quorum.record import Checkpoint
 from stepmark.quorum.speeds import Move
@@ -51,8 +52,8 @@ def assign_ranks(
 
     A rank stays with the agent that holds its part, unless a spare would start sooner or the
     agent is on one of busy_machines. Of those, the first is avoided most. A vacant rank goes to
-    the spare whose machine has failed least, and then to the fastest. A quarantined machine is
-    the last choice.
+    the spare whose machine has failed least, and then to the fastest. An extra agent is the
+    last choice, and a quarantined machine the one before.
     """
     health = health or MachineHealth()
     ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
@@ -64,6 +65,7 @@ def assign_ranks(
         failure_count = 0 if has_rank else health.failure_counts[machine]
         delay_penalty = max(get_delay_penalty(report), failure_count > 0)
         return (
+            is_extra_agent(report.info.name),
             machine in health.quarantined,
             delay_penalty,
             failure_count,
