@@ -6,8 +6,6 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-import msgspec
-
 from stepmark.errors import UsageError
 from stepmark.state.snapshot.paths import join_path
 from stepmark.state.torch.sharding import ZERO_RANKS_KEY
@@ -64,14 +62,14 @@ class _OptimizerMerger:
 
 class _TensorMerger:
     def __init__(self, path: str, shard: Any, rank: int) -> None:
-        from stepmark.state.torch.dtensors import Mesh, ShardLayout
+        from stepmark.state.torch.shard_layouts import decode_distribution
 
-        self._description = shard[1:]
-        self._mesh = mesh = msgspec.json.decode(shard.mesh, type=Mesh)
-        self._layout = msgspec.json.decode(shard.layout, type=ShardLayout)
-        names = [name for name, _ in self._layout.placements]
-        if "Partial" in names:
+        self._path, self._description = path, shard[1:]
+        self._distribution = distribution = decode_distribution(shard.mesh, shard.layout)
+        mesh, layout = distribution.mesh, distribution.layout
+        if distribution.is_partial:
             raise UsageError(f"cannot merge {path!r}, a DTensor with a Partial placement")
+        names = [name for name, _ in layout.placements]
         coordinates = dict(zip(mesh.ranks, itertools.product(*map(range, mesh.shape)), strict=True))
         own = coordinates.get(rank, coordinates[mesh.ranks[0]])
         # The coordinate of each rank of one replica.
@@ -80,23 +78,18 @@ class _TensorMerger:
             for member, coordinate in coordinates.items()
             if all(coordinate[i] == own[i] for i, name in enumerate(names) if name == "Replicate")
         }
-        self.result = shard.local.new_empty(self._layout.shape)
+        self.result = shard.local.new_empty(layout.shape)
 
     def add_shard(self, rank: int, shard: Any) -> None:
-        import torch
-
-        from stepmark.state.torch.dtensors import PLACEMENTS
-
         if rank not in self.missing_ranks or shard[1:] != self._description:
             return
-        # PyTorch's own placements divide the indexes of each dimension as they divided the data.
-        indexes = [torch.arange(length) for length in self._layout.shape]
-        for (name, arguments), count, index in zip(
-            self._layout.placements, self._mesh.shape, self.missing_ranks.pop(rank), strict=True
-        ):
-            if (dimension := arguments.get("dim")) is not None:
-                placement = PLACEMENTS[name](**arguments | {"dim": 0})
-                chunks, _ = placement._split_tensor(indexes[dimension], count, with_padding=False)
-                indexes[dimension] = chunks[index]
-        grids = torch.meshgrid(indexes, indexing="ij") if indexes else ()
-        self.result[grids] = shard.local.detach().reshape(list(map(len, indexes)))
+        if not self._distribution.has_local_shape(rank, shape := tuple(shard.local.shape)):
+            raise UsageError(
+                f"cannot merge {self._path!r}: the shard of rank {rank} has shape {shape}, but its "
+                f"placements give {self._distribution.get_local_shape(rank)}"
+            )
+        runs = self._distribution.list_runs(self.missing_ranks.pop(rank))
+        for block in itertools.product(*runs):
+            source = tuple(slice(run.local_start, run.local_start + run.length) for run in block)
+            destination = tuple(slice(run.start, run.start + run.length) for run in block)
+            self.result[destination] = shard.local.detach()[source]

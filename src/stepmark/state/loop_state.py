@@ -18,6 +18,9 @@ from stepmark.state.digests import (
 )
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.library_settings import LibrarySettings, Settings
+from stepmark.state.resharding.parts import OldParts
+from stepmark.state.resharding.request import ResizeContext
+from stepmark.state.resharding.resize import Resize
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.consent import Consent
 from stepmark.state.snapshot.fingerprints import JobContext
@@ -135,8 +138,21 @@ class LoopState:
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
 
+    def restore_resized(
+        self, parts: OldParts, context: ResizeContext, thread_count: int
+    ) -> list[object]:
+        """Restore a checkpoint of another worker count, and return the cursor of each old rank.
+
+        Every new rank calls it in place of `restore_snapshot`.
+        """
+        resize = Resize(parts, context, self._origins, self.declarations.names)
+        self.restore_snapshot(resize.read_snapshot(), thread_count, resize)
+        return resize.cursors
+
     @suspend_garbage_collection()
-    def restore_snapshot(self, buffer: memoryview, thread_count: int) -> object:
+    def restore_snapshot(
+        self, buffer: memoryview, thread_count: int, resize: Resize | None = None
+    ) -> object:
         """Return the saved cursor. Called inside Worker.steps; buffer is invalid afterwards."""
         origins = self._origins
         if get_version(buffer) == RELEASED_VERSION:
@@ -155,7 +171,10 @@ class LoopState:
             saved_variables,
             self._consent,
             self._match_variables,
+            resize.resharded_keys if resize else (),
         )
+        if resize:
+            resize.finish_restore(self._state)
         structure = restore.structure
         if structure.program != origins.program:
             self._gradient_flags.apply_changes(structure, origins.objects, self._consent)

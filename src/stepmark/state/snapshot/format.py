@@ -176,9 +176,9 @@ _STRUCTURE_TYPES: dict[int, type[Structure | StructureV1]] = {
 }
 
 
-def encode_header(structure_offset: int, encoded_structure: bytes) -> bytes:
+def encode_header(structure_offset: int, encoded_structure: bytes, version: int = VERSION) -> bytes:
     checksum = xxhash.xxh3_64_intdigest(encoded_structure)
-    return HEADER.pack(MAGIC, VERSION, structure_offset, len(encoded_structure), checksum)
+    return HEADER.pack(MAGIC, version, structure_offset, len(encoded_structure), checksum)
 
 
 def get_version(buffer: memoryview) -> int:
@@ -188,16 +188,28 @@ def get_version(buffer: memoryview) -> int:
 
 def decode_structure(buffer: memoryview) -> Structure | StructureV1:
     """Verify the header and parse the structure. `buffer` may be longer than the snapshot."""
-    if len(buffer) < HEADER.size:
-        raise CorruptionError(f"snapshot of {len(buffer)} bytes is shorter than its header")
-    magic, version, offset, size, checksum = HEADER.unpack_from(buffer)
+    _, offset, size = locate_structure(buffer, len(buffer))
+    return parse_structure(buffer, buffer[offset : offset + size])
+
+
+def locate_structure(header: memoryview, snapshot_size: int) -> tuple[int, int, int]:
+    """Verify the header. Return the version, and the offset and size of the structure."""
+    if snapshot_size < HEADER.size:
+        raise CorruptionError(f"snapshot of {snapshot_size} bytes is shorter than its header")
+    magic, version, offset, size, _ = HEADER.unpack_from(header)
     if magic != MAGIC:
         raise CorruptionError(f"snapshot starts with {magic!r}, expected {MAGIC!r}")
     if version not in _STRUCTURE_TYPES:
         raise CorruptionError(f"snapshot has format version {version}, expected {VERSION}")
-    if offset + size > len(buffer):
-        raise CorruptionError(f"snapshot has {len(buffer)} bytes, expected {offset + size}")
-    encoded = bytes(buffer[offset : offset + size])
+    if offset + size > snapshot_size:
+        raise CorruptionError(f"snapshot has {snapshot_size} bytes, expected {offset + size}")
+    return version, offset, size
+
+
+def parse_structure(header: memoryview, section: memoryview) -> Structure | StructureV1:
+    """`section` has the bytes that `locate_structure` has found for `header`."""
+    _, version, offset, _, checksum = HEADER.unpack_from(header)
+    encoded = bytes(section)
     if xxhash.xxh3_64_intdigest(encoded) != checksum:
         raise CorruptionError("snapshot structure does not match its checksum")
     try:

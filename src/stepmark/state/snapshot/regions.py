@@ -136,7 +136,7 @@ class ArrayRestorer:
         index, node = next(iter(members.items()))
         if len(members) == 1 and get_layout(node) == (0, size, True) and not node.misalignment:
             # An array that owns its memory can be resized.
-            self.arrays[index], address = _allocate_array(node)
+            self.arrays[index], address = allocate_array(node)
         else:
             memory, address = _allocate_bytes(members, size + TENSOR_ALIGNMENT)
             address += (_compute_region_misalignment(members) - address) % TENSOR_ALIGNMENT
@@ -195,7 +195,8 @@ def _compute_region_misalignment(members: dict[int, Array]) -> int:
     return -widest.offset % min(widest.itemsize or 1, 16)
 
 
-def _allocate_array(node: Array) -> tuple[Any, int]:
+def allocate_array(node: Array) -> tuple[Any, int]:
+    """Return an uninitialized array or tensor with the layout of `node`, and its address."""
     if node.kind == "ndarray":
         strides = None if 0 in node.shape else node.strides
         array = np.ndarray(node.shape, decode_dtype(node.dtype), strides=strides)

@@ -5,7 +5,7 @@ import itertools
 import operator
 import struct
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -61,6 +61,7 @@ class StateRestore:
 
     Args:
         match_variables: May import modules, or refuse the origins, before anything is restored.
+        resharded_keys: The key paths whose values the caller assigns afterwards.
 
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.
@@ -77,7 +78,9 @@ class StateRestore:
         saved_variables: SavedVariables,
         consent: Consent,
         match_variables: Callable[[Structure], None],
+        resharded_keys: Collection[str] = (),
     ) -> None:
+        self._resharded_keys = resharded_keys
         self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
         with _report_corruption():
             decoded = decode_structure(buffer)
@@ -148,7 +151,9 @@ class StateRestore:
         if not structure.outlines:
             check_changed_program(structure, target, is_confirmed)
             return []
-        merge = Merge(target.graph, Outliner(structure.nodes, self._read_bytes))
+        merge = Merge(
+            target.graph, Outliner(structure.nodes, self._read_bytes), self._resharded_keys
+        )
         node: Any
         for index, value in self._targets.items():
             node = structure.nodes[index]

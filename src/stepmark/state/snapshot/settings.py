@@ -4,6 +4,7 @@ It is a three-way merge of the saved value, the new process's initial value, and
 initial value in the process that took the snapshot. A snapshot holds the outline of that base.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -72,18 +73,21 @@ def _replace_value(saved: Any, new: Any) -> Any:
 class Merge:
     """`graph` has the new process's initial values. A value that cannot be replaced is refused.
 
+    Args:
+        skipped_paths: Their values do not come from the snapshot, and are not compared.
+
     Attributes:
         edits: By the index of a saved node.
         replaced_paths: By the index of a saved node, the path of a replaced value that contains it.
         replaced_keys: The path of each replaced value. Each needs the user's consent.
     """
 
-    def __init__(self, graph: Graph, saved: Outliner) -> None:
+    def __init__(self, graph: Graph, saved: Outliner, skipped_paths: Collection[str] = ()) -> None:
         self.edits: dict[int, Edit] = {}
         self.replaced_paths: dict[int, str] = {}
         self.replaced_keys: list[str] = []
         self._schedule_paths: list[str] = []
-        self._graph, self._saved = graph, saved
+        self._graph, self._saved, self._skipped_paths = graph, saved, skipped_paths
 
     def merge_root(self, path: str, base: bytes, new: Value, saved: Value, start_index: int) -> Any:
         """Return a list with the value that replaces `saved` itself, or an empty one."""
@@ -97,6 +101,8 @@ class Merge:
 
     def _merge_values(self, path: str, outlines: Any, live: Any, has_fixed_keys: bool) -> list[Any]:
         """Return a list with the new value or Edit, or an empty one to keep the saved value."""
+        if path in self._skipped_paths:
+            return []
         base, new, saved = map(convert_plain, outlines)
         if all(type(value) is Outline and value.kind == base.kind for value in (base, new, saved)):
             edit = self._merge_entries(path, (base, new, saved), live, has_fixed_keys)

@@ -1,0 +1,180 @@
+"""The values that the job's `reshard` functions compute, in place of those of a snapshot."""
+
+from collections.abc import Collection
+from typing import Any
+
+import numpy as np
+
+from stepmark.errors import MismatchError, UsageError
+from stepmark.state.codec.containers import CONTAINERS, CUSTOM_FACTORY, MAPPINGS
+from stepmark.state.memory.ranges import describe_array, get_address
+from stepmark.state.resharding.old_values import find_entry
+from stepmark.state.resharding.parts import list_descendants
+from stepmark.state.snapshot.builder import Builder, match_targets
+from stepmark.state.snapshot.capture import Capture
+from stepmark.state.snapshot.format import Array, Composite, Structure, get_node_index
+from stepmark.state.snapshot.origins import Origins, requires_target
+from stepmark.state.snapshot.paths import (
+    ATTRIBUTES,
+    index_paths,
+    is_subpath,
+    join_path,
+    list_children,
+)
+
+
+def remove_values(
+    structure: Structure, keys: Collection[str], process_local: Collection[str]
+) -> dict[str, set[str]]:
+    """Remove the values at `keys`, and the attributes in `process_local`. No node index changes.
+
+    An initial object becomes a reference to that of the new process, so its aliases remain valid.
+
+    Returns:
+        For each of `keys` that the state has, the origins of the initial objects in its value.
+    """
+    nodes, roots = structure.nodes, [structure.state]
+    previous_indexes = list_descendants(structure, roots)
+    entries = {key: entry for key in keys if (entry := find_entry(structure, key))}
+    origins, created_keys = {}, {}
+    for key, (container, position) in entries.items():
+        indexes = list_descendants(structure, [container.items[position]])
+        origins[key] = {structure.origins[i] for i in indexes & structure.origins.keys()}
+    for key, (container, position) in entries.items():
+        if (index := get_node_index(container.items[position])) in structure.origins:
+            nodes[index] = Composite("reference", [], [], key)
+            structure.attributes = [t for t in structure.attributes if t.owner != index]
+        else:
+            container.items[position], created_keys[index] = None, key
+    _remove_attributes(structure, process_local)
+    kept_indexes = list_descendants(structure, roots)
+    for index in created_keys.keys() & kept_indexes:
+        raise MismatchError(
+            f"state key {created_keys[index]!r} is in reshard, but another key holds the same "
+            "object; write one function for a key that contains both"
+        )
+    kept_indexes |= list_descendants(structure, [structure.cursor, structure.global_generators])
+    _remove_nodes(structure, previous_indexes - kept_indexes)
+    return origins
+
+
+def _remove_attributes(structure: Structure, names: Collection[str]) -> None:
+    for table in structure.attributes if names else ():
+        node: Any = structure.nodes[table.values[0]]
+        prefix = f"state/{structure.origins.get(table.owner, '')}{ATTRIBUTES}"
+        is_kept = [path not in names for path, _ in list_children(structure.nodes, node, prefix)]
+        node.keys = [key for key, keeps in zip(node.keys, is_kept, strict=True) if keeps]
+        node.items = [item for item, keeps in zip(node.items, is_kept, strict=True) if keeps]
+
+
+def _remove_nodes(structure: Structure, indexes: set[int]) -> None:
+    for index in indexes:
+        structure.nodes[index] = Composite("tuple", [])
+        structure.origins.pop(index, None)
+    structure.attributes = [table for table in structure.attributes if table.owner not in indexes]
+    structure.optimizer_layouts = {
+        index: layout
+        for index, layout in structure.optimizer_layouts.items()
+        if structure.nodes[index].kind == "optimizer"
+    }
+    structure.block_users = {
+        name: users for name, users in structure.block_users.items() if indexes.isdisjoint(users)
+    }
+
+
+def assign_value(
+    state: Any, key: str, value: Any, origins: Origins, kept_origins: Collection[str]
+) -> None:
+    """Store `value` at key path `key` of the restored `state`.
+
+    As in a restore, the initial objects that the steps have kept are refilled in place.
+    """
+    container, entry_key = _find_live_entry(state, key)
+    current = container[entry_key]
+    if value is current:
+        return
+    if hasattr(current, "load_state_dict"):
+        try:
+            current.load_state_dict(value)
+        except Exception as error:
+            raise MismatchError(
+                f"cannot load the result of reshard[{key!r}] into {type(current).__name__}: "
+                f"{error!r}"
+            ) from error
+        return
+    graph = origins.create_graph("snapshot")
+    root = graph.add_root(f"the result of reshard[{key!r}]", value)
+    structure = Structure(graph.nodes, [], root, None, None, {}, "", b"")
+    paths = index_paths(graph.nodes, root)
+    initial_objects = _list_initial_objects(current, origins, kept_origins)
+    targets = _match_initial_objects(key, graph.nodes, paths, initial_objects)
+    # `value` may view the memory that it replaces, so it passes through a buffer.
+    capture = Capture(graph, structure)
+    buffer = np.empty(capture.size_bytes, np.uint8)
+    capture.write_into(buffer.data, 1)
+    sources = {i: get_address(buffer) + offset for i, (offset, _) in enumerate(structure.regions)}
+    builder = Builder(structure, origins.classes | graph.classes)
+    for index, node in enumerate(graph.nodes):
+        if node.kind == "reference" or requires_target(node):
+            targets.setdefault(index, graph.objects[index])
+    builder.build_nodes(range(len(graph.nodes)), sources, targets, 1)
+    container[entry_key] = builder.get_object(root)
+
+
+def _find_live_entry(state: Any, key: str) -> tuple[Any, Any]:
+    path, container = "", state
+    while True:
+        entry_keys = container if isinstance(container, dict) else range(len(container))
+        entry_key = next(k for k in entry_keys if is_subpath(key, join_path(path, k)))
+        if (path := join_path(path, entry_key)) == key:
+            return container, entry_key
+        container = container[entry_key]
+
+
+def _list_initial_objects(
+    current: Any, origins: Origins, kept_origins: Collection[str]
+) -> dict[str, Any]:
+    """Return them by their key paths in `current`, which still has its initial contents."""
+    graph = origins.create_graph("target")
+    paths = index_paths(graph.nodes, graph.add_root("state", current))
+    objects = {path: graph.objects[index] for path, index in paths.items()}
+    return {p: value for p, value in objects.items() if origins.find_path(value) in kept_origins}
+
+
+def _match_initial_objects(
+    key: str, nodes: list[Any], paths: dict[str, int], initial_objects: dict[str, Any]
+) -> dict[int, Any]:
+    """Return the object that each node refills. The job's variables may refer to it."""
+    for path, initial in initial_objects.items():
+        if hasattr(initial, "load_state_dict"):
+            raise UsageError(
+                f"state key {key!r} has an object with state_dict at {path!r}; give that object's "
+                "key path its own function in reshard"
+            )
+    matched_paths = {index: path for path, index in paths.items() if path in initial_objects}
+    for index, path in matched_paths.items():
+        kind = CONTAINERS.get(type(initial_objects[path]))
+        if kind in MAPPINGS and nodes[index].kind in MAPPINGS:  # It keeps its class and factory.
+            nodes[index].kind = kind
+            nodes[index].detail = CUSTOM_FACTORY if kind == "defaultdict" else None
+        described = describe_array(initial_objects[path])
+        if described and {nodes[index].kind, described[0].kind} <= {"tensor", "parameter"}:
+            nodes[index].kind = described[0].kind
+            nodes[index].requires_grad = described[0].requires_grad
+    targets = match_targets(nodes, matched_paths, initial_objects)
+    for index, path in matched_paths.items():
+        expected = _describe_value(initial := initial_objects[path])
+        node, is_empty = nodes[index], 0 in getattr(initial, "shape", ())
+        found = f"{node.dtype} of shape {node.shape}" if type(node) is Array else node.kind
+        if index not in targets or (type(node) is Array and found != expected and not is_empty):
+            raise MismatchError(
+                f"reshard[{key!r}] returned {found}{f' at {path!r}' if path else ''}, but the job "
+                f"updates its initial value in place, which is {expected}"
+            )
+    return targets
+
+
+def _describe_value(value: Any) -> str:
+    if described := describe_array(value):
+        return f"{described[0].dtype} of shape {described[0].shape}"
+    return f"a {type(value).__name__}"

@@ -1,0 +1,135 @@
+"""The sequence of a restore at another worker count.
+
+Each new rank starts from the snapshot of old rank 0, replaces its DTensor shards, and removes the
+values that the job's functions compute. The ordinary restore then applies that snapshot. The result
+depends only on the checkpoint, the program and the new worker count.
+"""
+
+import functools
+from collections.abc import Collection
+from typing import Any
+
+from stepmark.errors import MismatchError, UsageError
+from stepmark.state.codec.generators import get_global_states
+from stepmark.state.resharding.assembly import Assembly
+from stepmark.state.resharding.comparison import Pairing, compare_arrays
+from stepmark.state.resharding.coverage import check_coverage
+from stepmark.state.resharding.generators import digest_generators, reseed_generators
+from stepmark.state.resharding.old_values import OldValues
+from stepmark.state.resharding.parts import OldParts, OldSnapshot
+from stepmark.state.resharding.rank_values import assign_value, remove_values
+from stepmark.state.resharding.request import ResizeContext
+from stepmark.state.snapshot.origins import Origins
+
+
+class Resize:
+    """Every new rank creates one, which is a collective. A refusal is raised on all of them.
+
+    Attributes:
+        cursors: The cursor of each old rank.
+        resharded_keys: The key paths of the saved values that the job's functions replace.
+    """
+
+    def __init__(
+        self,
+        parts: OldParts,
+        context: ResizeContext,
+        origins: Origins,
+        process_local: Collection[str],
+    ) -> None:
+        self._parts, self._context, self._origins = parts, context, origins
+        self._process_local, self._functions = process_local, context.reshard or {}
+        self._pairings: dict[int, tuple[OldSnapshot, Pairing]] = {}
+        report: dict[str, Any] = {"generators": digest_generators(get_global_states())}
+        try:
+            self._plan_snapshot()
+            old_ranks = range(context.rank, parts.rank_count, context.world_size)
+            report["old_ranks"] = list(map(self._check_old_rank, old_ranks))
+        except (MismatchError, UsageError) as error:
+            report["refusal"] = str(error)
+        reports = context.all_gather(report)
+        if refusals := [report["refusal"] for report in reports if "refusal" in report]:
+            raise MismatchError(
+                f"cannot change the worker count from {parts.rank_count} to "
+                f"{context.world_size} at step {context.step}: {refusals[0]}"
+            )
+        self._new_generators = [report["generators"] for report in reports]
+        summaries = [
+            reports[rank % context.world_size]["old_ranks"][rank // context.world_size]
+            for rank in range(parts.rank_count)
+        ]
+        self._old_generators = [summary["generators"] for summary in summaries]
+        self.cursors: list[object] = [summary["cursor"] for summary in summaries]
+        self.resharded_keys = list(self._kept_origins)
+        structure = self._template.structure
+        structure.changed_names = sorted({n for s in summaries for n in s["changed_names"]})
+        for summary in summaries:
+            structure.mapped_writes |= summary["mapped_writes"]
+
+    def read_snapshot(self) -> memoryview:
+        """Return the snapshot of this rank, without the values at `resharded_keys`."""
+        return self._assembly.read_snapshot(self._new_nodes)
+
+    def finish_restore(self, state: object) -> None:
+        """Call it once `state` has the snapshot's values. It runs the job's functions in order."""
+        reseed_generators(self._old_generators, self._new_generators, self._context.rank)
+        open_snapshot = functools.lru_cache(maxsize=2)(self._open_snapshot)
+        for key, kept_origins in self._kept_origins.items():
+            old = OldValues(key, self._parts.rank_count, open_snapshot, self._origins.classes)
+            assign_value(state, key, self._functions[key](old), self._origins, kept_origins)
+
+    def _plan_snapshot(self) -> None:
+        context, origins = self._context, self._origins
+        self._template = template = self._open_snapshot(0)
+        self._kept_origins = remove_values(template.structure, self._functions, self._process_local)
+        self._broadcast_indexes = check_coverage(
+            template.structure,
+            origins,
+            self._parts.rank_count,
+            context.replicated_keys,
+            self._functions,
+        )
+        self._pairings[0] = template, (pairing := Pairing(template, template, ()))
+        self._assembly, self._new_nodes = Assembly(template), {}
+        if pairing.dtensors or any(n.kind == "DeviceMesh" for n in template.structure.nodes):
+            from stepmark.state.resharding import dtensors
+
+            dtensors.check_placements(template, pairing)
+            self._new_nodes = dtensors.reshard_dtensors(
+                self._assembly, self._open_pairing, origins, context.rank
+            )
+
+    def _check_old_rank(self, rank: int) -> dict[str, Any]:
+        """Compare its state with the values that the new ranks copy. Return what they all need."""
+        template, (snapshot, pairing) = self._template, self._open_pairing(rank)
+        structure = snapshot.structure
+        if rank:
+            compare_arrays(template, snapshot, pairing.arrays)
+        if pairing.dtensors:
+            from stepmark.state.resharding import dtensors
+
+            dtensors.compare_replicas(rank, self._open_pairing)
+        for field in ("callables", "library_settings"):
+            values, expected = getattr(structure, field), getattr(template.structure, field)
+            if names := sorted(name for name, _ in values.items() ^ expected.items()):
+                raise MismatchError(
+                    f"the steps have changed the hooks or the setting of {names[0]!r} differently "
+                    f"on the old ranks 0 and {rank}; make that change on all ranks"
+                )
+        return {
+            "cursor": snapshot.read_value(structure.cursor, self._origins.classes),
+            "generators": digest_generators(snapshot.read_value(structure.global_generators)),
+            "changed_names": structure.changed_names,
+            "mapped_writes": structure.mapped_writes,
+        }
+
+    def _open_snapshot(self, rank: int) -> OldSnapshot:
+        return OldSnapshot(self._parts, rank, self._context.check_structure)
+
+    def _open_pairing(self, rank: int) -> tuple[OldSnapshot, Pairing]:
+        if rank not in self._pairings:
+            snapshot = self._open_snapshot(rank)
+            remove_values(snapshot.structure, self._functions, self._process_local)
+            pairing = Pairing(self._template, snapshot, self._broadcast_indexes)
+            self._pairings[rank] = snapshot, pairing
+        return self._pairings[rank]
