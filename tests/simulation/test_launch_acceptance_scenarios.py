@@ -3,10 +3,13 @@
 import pytest
 
 from stepmark.protocol.agent import Failure
+from stepmark.protocol.control import Command
 from stepmark.protocol.worker import WorkerLoaded
 from tests.simulation import worker_model
 from tests.simulation.scenario_steps import (
+    drop_writes_to,
     find_agent,
+    heal_network,
     list_holders,
     start_cluster,
     stop_and_shut_down,
@@ -112,3 +115,21 @@ def test_spare_with_another_library_is_named_in_a_resumed_job(monkeypatch, store
     [(name, reason)] = get_refused_spares(cluster).items()
     assert name.startswith(host.name) and ": model is 1.1, expected 1.0 (install" in reason
     cluster.run_to_end()
+
+
+def test_commit_of_local_snapshots_drops_the_previous_outcome_and_reopens_the_archive():
+    cluster = start_cluster(step_count=60, options={"archive_destination": "archive"})
+    cluster.send_command(Command("stop"))
+    step = wait_for_final_status(cluster).committed_step
+    cluster.relaunch_job(checkpoint_steps=100, snapshot_seconds=0.1)
+    cluster.run_until(lambda: len(cluster.list_events("assignment")) == 2)
+    drop_writes_to(cluster, cluster.hosts)
+    cluster.run_until(lambda: cluster.list_events("snapshot"))
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_for(0.2)
+    heal_network(cluster)
+    assert cluster.checker.newest.cleared_outcome and cluster.checker.newest.archive.is_final
+    cluster.run_until_step(step + 1)
+    record = cluster.checker.newest
+    assert cluster.list_events("commit")[-1]["on_demand"]
+    assert record.cleared_outcome is None and not record.archive.is_final

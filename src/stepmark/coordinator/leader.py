@@ -418,6 +418,8 @@ class Leader:
             record = group.trial.update_record(record)
         elif not is_ended:
             record = self.set_commit.update_record(now, record, self.storage)
+        if record.cleared_outcome and record.checkpoints != self.record.checkpoints:
+            record = replace(record, cleared_outcome=None)  # That also reopens the archive.
         if not self._is_restoring():
             record = self.rewrites.update_record(record)
         elif group and self.drains.plan.is_pending:
