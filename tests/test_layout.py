@@ -5,7 +5,7 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
 LAYERS = [
-    {"errors", "compatibility", "encoding"},
+    {"errors", "backoff", "compatibility", "encoding"},
     {"arguments", "retries", "files", "system_calls", "transport"},
     {"quorum", "state", "exchange"},
     {"protocol", "data"},

@@ -31,6 +31,8 @@ from stepmark.quorum.record import (
     NO_VERSION,
     Checkpoint,
     ControlRecord,
+    IndexSection,
+    LaunchSection,
     ObjectKey,
     OutputSegment,
     Part,
@@ -76,7 +78,12 @@ def write_archive(url, rank_count, tensor_count, segment_count):
         for step in STEPS
     )
     outputs = {rank: tuple(create_segment(rank, offset) for offset in offsets) for rank in ranks}
-    record = ControlRecord(1, NO_VERSION, rank_count, (), checkpoints=checkpoints, outputs=outputs)
+    record = ControlRecord(
+        1,
+        NO_VERSION,
+        launch=LaunchSection(world_size=rank_count),
+        index=IndexSection(checkpoints=checkpoints, outputs=outputs),
+    )
     directory.write(RECORD_NAME, encode_envelope(record))
 
 

@@ -345,7 +345,7 @@ def add_milestones(experiment: Experiment, count: int) -> None:
         return replace(first.map_objects(copy_object), step=index - count, is_milestone=True)
 
     milestones = tuple(map(create_milestone, range(count)))
-    record = replace(record, checkpoints=milestones + record.checkpoints)
+    record = record.replace_index(checkpoints=milestones + record.checkpoints)
     assert all(milestone.object_summary for milestone in milestones)
     proposer.committed = experiment.machine.leader.record = record
     catalog = build_catalog(record, proposer.catalog)

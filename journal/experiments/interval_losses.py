@@ -9,7 +9,15 @@ import numpy as np
 
 from stepmark.coordinator.checkpoint.intervals import CheckpointCosts, choose_intervals
 from stepmark.protocol.config import JobConfig
-from stepmark.quorum.record import Checkpoint, ControlRecord, Version
+from stepmark.quorum.record import (
+    Checkpoint,
+    ControlRecord,
+    DiagnosticsSection,
+    IndexSection,
+    LaunchSection,
+    MembershipSection,
+    Version,
+)
 
 CONFIG = JobConfig()
 RECOVERY_SECONDS = 8.0
@@ -27,7 +35,14 @@ def compute_lost_fraction(costs, share, seconds, local_times):
 def print_row(costs, share):
     counts = {"failure_count": 998, "machine_loss_count": round(1000 * share) - 1}
     checkpoints = (Checkpoint(1, 1, 1, 0.0, ()),)
-    record = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), checkpoints=checkpoints, **counts)
+    record = ControlRecord(
+        1,
+        Version(1, 1),
+        diagnostics=DiagnosticsSection(**counts),
+        launch=LaunchSection(world_size=1),
+        membership=MembershipSection(voters=(1, 2, 3)),
+        index=IndexSection(checkpoints=checkpoints),
+    )
     seconds, gap = choose_intervals(CONFIG, record, costs)
     times = list(np.arange(gap, seconds - gap / 4, gap)) if gap else []
     first_time = max(gap or 0, costs.latency_seconds)

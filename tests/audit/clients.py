@@ -39,7 +39,7 @@ def describe_placement(record, checkpoint, rank):
     """An object without holders is still in an archive."""
 
     def list_holders(stored):
-        return sorted({record.node_names[node_id] for node_id in stored.holders})
+        return sorted({record.membership.node_names[node_id] for node_id in stored.holders})
 
     objects = [stored for stored in record.iterate_objects() if stored.holders]
     return {

@@ -84,8 +84,8 @@ BUGS = {
     ),
     "milestone_files_pruned": PlantedBug(
         "parts/archive_update.py",
-        "get_file_name, record.iterate_objects()",
-        "get_file_name, replace(record, checkpoints=record.checkpoints[-2:]).iterate_objects()",
+        "name, record.iterate_objects()",
+        "name, record.replace_index(checkpoints=record.checkpoints[-2:]).iterate_objects()",
         "archives_readable",
         ARCHIVE_COPIES,
     ),
@@ -225,7 +225,7 @@ BUGS = {
     ),
     "trial_repeated": PlantedBug(
         "coordinator/scheduling/trial.py",
-        "self.is_needed = record.trial_step is None",
+        "self.is_needed = record.launch.trial_step is None",
         "self.is_needed = True",
         "trial_once",
         create_directed_scenario(

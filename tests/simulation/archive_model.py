@@ -67,7 +67,7 @@ class ArchiveStore:
             return
         if (
             interval := self._cluster.config.milestone_steps
-        ) and not record.skipped_milestone_count:
+        ) and not record.index.skipped_milestone_count:
             missing = set(range(interval, get_step(record) + 1, interval))
             missing -= {c.step for c in record.checkpoints if c.is_milestone}
             missing -= set(self.list_steps(only_milestones=True))

@@ -40,8 +40,8 @@ def get_step(record: ControlRecord | None) -> int:
 def _encode_content(record: ControlRecord, process_ids: dict[int, int] | None = None) -> bytes:
     """Without process_ids, equal for a record and its write-backs."""
     version = Version(0, record.version.sequence)
-    record = replace(record, version=version, next_attempt=0, open_attempts=())
-    record = replace(record, outputs=dict(sorted(record.outputs.items())))
+    record = replace(record, version=version).replace_index(next_attempt=0, open_attempts=())
+    record = record.replace_index(outputs=dict(sorted(record.outputs.items())))
     return msgspec.msgpack.encode(replace(record, member_process_ids=process_ids or {}))
 
 
@@ -204,7 +204,7 @@ class Checker:
 
     def observe_commit(self, record: ControlRecord) -> None:
         content = _encode_content(record)
-        for voters in filter(None, (record.voters, record.next_voters)):
+        for voters in filter(None, (record.voters, record.membership.next_voters)):
             count = len(self._sync_nodes[content].intersection(voters))
             message = f"{record.version} is committed, but synced on {count} of {len(voters)}"
             require(2 * count > len(voters), "durable", message)
@@ -316,16 +316,21 @@ class Checker:
                 raise Violation("output", f"rank {rank} in {record.version} is no prefix")
 
     def _check_bounds(self, record: ControlRecord, size: int) -> None:
-        self.max_record_bytes = max(self.max_record_bytes, size - len(record.timeline))
+        self.max_record_bytes = max(self.max_record_bytes, size - len(record.diagnostics.timeline))
         segment_count = max(map(len, record.outputs.values()), default=0)
-        node_ids = {*record.voters, *record.next_voters, *record.witnesses, *record.next_witnesses}
+        node_ids = {
+            *record.voters,
+            *record.membership.next_voters,
+            *record.membership.witnesses,
+            *record.membership.next_witnesses,
+        }
         node_ids.update(record.storage_nodes)
         node_ids.update(node for stored in record.iterate_objects() for node in stored.holders)
         require(
             sum(not (c.pinned or c.is_milestone) for c in record.checkpoints) <= self._keep_count
             and segment_count <= MAX_SEGMENTS_PER_RANK
-            and record.node_names.keys() == node_ids,
+            and record.membership.node_names.keys() == node_ids,
             "bounded",
             f"{len(record.checkpoints)} checkpoints, {segment_count} segments of one rank "
-            f"and {len(record.node_names)} names for {len(node_ids)} nodes",
+            f"and {len(record.membership.node_names)} names for {len(node_ids)} nodes",
         )

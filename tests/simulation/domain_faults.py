@@ -50,7 +50,7 @@ def check_redundancy(cluster: Cluster, record: ControlRecord, redundancy: int) -
     for lost in itertools.combinations({host.get_domain() for host in hosts.values()}, redundancy):
         disks = {node: host.disk for node, host in hosts.items() if host.get_domain() not in lost}
         message = f"redundancy is {redundancy}, but {sorted(lost)} hold"
-        for voters in filter(None, (record.voters, record.next_voters)):
+        for voters in filter(None, (record.voters, record.membership.next_voters)):
             has_majority = 2 * len(disks.keys() & set(voters)) > len(voters)
             require(has_majority, "redundancy", f"{message} half of the voters")
         for digest in cluster.checker.manifests.digests[record.version]:

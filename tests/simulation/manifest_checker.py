@@ -53,7 +53,7 @@ class ManifestChecker:
     def observe_accepted_record(self, record: ControlRecord) -> ControlRecord:
         """Return its resolved form. Once one node has accepted it, an election may commit it."""
         if record.catalog is None:
-            is_first_record = not (record.next_attempt or record.storage_nodes)
+            is_first_record = not (record.index.next_attempt or record.storage_nodes)
             message = f"{record.version} holds a manifest itself"
             require(is_first_record or not record.checkpoints, "majority", message)
             self.digests[record.version] = frozenset()
@@ -107,7 +107,9 @@ class ManifestChecker:
             if (newest.generation, newest.attempt) in self._checked_attempts:
                 return
             self._checked_attempts.add((newest.generation, newest.attempt))
-            domains = {n: record.node_locations[n].failure_domain for n in record.storage_nodes}
+            domains = {
+                n: record.membership.node_locations[n].failure_domain for n in record.storage_nodes
+            }
             tolerated_count = min(
                 len({domains[node] for node in stored.holders if node in domains})
                 - stored.data_count

@@ -218,7 +218,11 @@ def plant_absent_as_wiped() -> AbstractContextManager:
 def plant_incomplete_set() -> AbstractContextManager:
     def search_sets(original, commit, now, record, can_store, may_wait) -> None:
         original(
-            commit, now, replace(record, world_size=record.world_size - 1), can_store, may_wait
+            commit,
+            now,
+            record.replace_launch(world_size=record.world_size - 1),
+            can_store,
+            may_wait,
         )
 
     return _wrap_method(local_sets.SetCommit, "_search_sets", search_sets)
@@ -243,7 +247,9 @@ def plant_mixed_steps() -> Iterator[None]:
 
 def plant_any_generation() -> AbstractContextManager:
     def list_sets(original, record, reports) -> list[dict]:
-        records = (replace(record, running_generation=g) for g in range(record.version.generation))
+        records = (
+            record.replace_launch(running_generation=g) for g in range(record.version.generation)
+        )
         return [snapshots for other in records for snapshots in original(other, reports)]
 
     return _wrap_method(local_sets, "list_local_sets", list_sets)
@@ -312,7 +318,7 @@ def plant_collected_share() -> AbstractContextManager:
 
 def plant_lasting_allowed_change() -> AbstractContextManager:
     return patch.object(
-        formation, "list_accepted_changes", lambda _, record: record.allowed_changes
+        formation, "list_accepted_changes", lambda _, record: record.launch.allowed_changes
     )
 
 
@@ -331,7 +337,7 @@ def plant_manifest_on_minority() -> AbstractContextManager:
 
 def plant_manifest_in_one_domain() -> AbstractContextManager:
     def is_durable(original, storage, record, holders) -> bool:
-        return original(storage, replace(record, parity_count=0), holders)
+        return original(storage, record.replace_membership(parity_count=0), holders)
 
     return _wrap_method(StorageSet, "is_durable", is_durable)
 

@@ -462,7 +462,7 @@ class RandomFaults:
     def _describe_missing_evidence(self) -> str:
         cluster = self._cluster
         record = cluster.checker.synced[max(cluster.checker.synced)]
-        named = {*record.witnesses, *record.next_witnesses}
+        named = {*record.membership.witnesses, *record.membership.next_witnesses}
         existing = {host.disk.state.node_id for host in cluster.list_hosts("witness")}
         if not existing:
             return "every host has a storage node"

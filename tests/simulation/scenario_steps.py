@@ -62,7 +62,7 @@ def count_prepared_ranks(cluster: Cluster) -> int:
 
 def list_voter_names(cluster: Cluster) -> set[str]:
     record = cluster.checker.newest
-    return {record.node_names[voter].removesuffix("-storage") for voter in record.voters}
+    return {record.membership.node_names[voter].removesuffix("-storage") for voter in record.voters}
 
 
 def has_full_redundancy(cluster: Cluster) -> bool:
@@ -81,7 +81,7 @@ def wait_until_repaired(cluster: Cluster) -> None:
     cluster.run_until(
         lambda: (
             set(checker.newest.voters) == node_ids
-            and not checker.newest.next_voters
+            and not checker.newest.membership.next_voters
             and has_full_redundancy(cluster)
         )
     )

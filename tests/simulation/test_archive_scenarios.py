@@ -105,7 +105,7 @@ def test_release_of_a_milestone_ends_its_failed_copy_and_clears_the_error():
     cluster.run_until(lambda: cluster.list_events("archive_failed"), 300.0)
     cluster.archive_store.observe_commit = lambda _: None  # It requires every milestone.
     cluster.send_command(Command("unpin", 500, edit_id=1))
-    cluster.run_until(lambda: cluster.checker.newest.edit_ids)
+    cluster.run_until(lambda: cluster.checker.newest.index.edit_ids)
     cluster.archive_store.outages.clear()
     cluster.run_for(30)
     assert (get_status(cluster).archive.error, get_status(cluster).message) == ("", "")

@@ -20,7 +20,7 @@ def get_status(cluster):
 
 
 def count_stored_failures(cluster):
-    return decode_timeline(cluster.checker.newest.timeline).count_events("failure")
+    return decode_timeline(cluster.checker.newest.diagnostics.timeline).count_events("failure")
 
 
 def has_state(cluster, state):

@@ -31,7 +31,7 @@ def create_edit(cluster, action):
 def edit_record(cluster, action):
     edit = create_edit(cluster, action)
     cluster.send_command(edit)
-    cluster.run_until(lambda: edit.edit_id in cluster.checker.newest.edit_ids)
+    cluster.run_until(lambda: edit.edit_id in cluster.checker.newest.index.edit_ids)
 
 
 def list_pinned_steps(cluster):
@@ -96,7 +96,7 @@ def create_request(cluster, action):
 
 
 def has_applied_request(cluster):
-    return bool(cluster.checker.newest.outcome or cluster.checker.newest.drains)
+    return bool(cluster.checker.newest.outcome or cluster.checker.newest.membership.drains)
 
 
 @pytest.mark.parametrize("action", ["stop", "drain"])

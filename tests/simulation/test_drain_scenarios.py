@@ -1,7 +1,6 @@
 """When a machine counts as drained, and that it stays so. The cluster checks every promise."""
 
 import pytest
-from msgspec.structs import replace
 
 from stepmark.coordinator import membership
 from stepmark.protocol.agent import AgentDirective, AgentReport
@@ -169,11 +168,13 @@ def test_drain_of_the_old_launcher_does_not_complete_after_a_reboot():
     cluster.crash_node(host.processes["storage"])  # The old agent looks live for longer.
     cluster.cut_power(host)
     cluster.send_command(Command("drain", machine=host.name))
-    cluster.run_until(lambda: cluster.checker.newest.drains)
+    cluster.run_until(lambda: cluster.checker.newest.membership.drains)
     cluster.launch_id += 1
     cluster.start(host)
-    cluster.run_until(lambda: all(drain.is_complete for drain in cluster.checker.newest.drains))
-    assert not cluster.checker.newest.drains
+    cluster.run_until(
+        lambda: all(drain.is_complete for drain in cluster.checker.newest.membership.drains)
+    )
+    assert not cluster.checker.newest.membership.drains
     drain_host(cluster, host)
     assert_never_needed(cluster, host)
 
@@ -181,18 +182,22 @@ def test_drain_of_the_old_launcher_does_not_complete_after_a_reboot():
 def test_drain_moves_objects_with_more_parity_than_the_record(monkeypatch):
     cluster = start_cluster(storage_nodes=5, step_count=300)
     cluster.send_command(Command("pin", 4, edit_id=1))
-    cluster.run_until(lambda: cluster.checker.newest.edit_ids)
+    cluster.run_until(lambda: cluster.checker.newest.index.edit_ids)
     first, second, *_ = cluster.list_hosts("storage")
     drain_host(cluster, first)
     update_record = membership.Membership.update_record
 
     def reset_parity(self, record, *arguments):
         """As at the first launch with a record that is older than format 4."""
-        record = replace(record, parity_count=1) if record.parity_count == 2 else record
+        record = (
+            record.replace_membership(parity_count=1)
+            if record.membership.parity_count == 2
+            else record
+        )
         return update_record(self, record, *arguments)
 
     monkeypatch.setattr(membership.Membership, "update_record", reset_parity)
-    cluster.run_until(lambda: cluster.checker.newest.parity_count == 1)
+    cluster.run_until(lambda: cluster.checker.newest.membership.parity_count == 1)
     drain_host(cluster, second)
     assert not is_needed(cluster, second)
 
@@ -225,7 +230,7 @@ def test_restarted_leader_does_not_complete_a_suspended_drain():
     cluster = start_cluster(spares=1, coordinators=1, has_witnesses=False, step_count=300)
     host, lost = (find_agent(cluster, rank).host for rank in range(2))
     cluster.send_command(Command("drain", machine=host.name))
-    cluster.run_until(lambda: cluster.checker.newest.drains)
+    cluster.run_until(lambda: cluster.checker.newest.membership.drains)
     cluster.cut_power(lost)
     cluster.crash_node(leader := cluster.find_leader())
     cluster.start(leader.host)

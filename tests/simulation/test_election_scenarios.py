@@ -163,10 +163,10 @@ def test_majority_of_a_stale_member_list_elects_nobody():
     standby = cluster.list_hosts("coordinator")[1]
     added = cluster.add_hosts([("storage",)] * 2)
     cluster.partition_network([a, standby])
-    cluster.run_until(lambda: cluster.checker.newest.next_voters)
+    cluster.run_until(lambda: cluster.checker.newest.membership.next_voters)
     heal_network(cluster)
     cluster.partition_network([a, standby], one_way=True)
-    cluster.run_until(lambda: not cluster.checker.newest.next_voters)
+    cluster.run_until(lambda: not cluster.checker.newest.membership.next_voters)
     heal_network(cluster)
     cluster.partition_network([a, b, standby])
     cluster.run_for(LONG_WAIT_SECONDS)

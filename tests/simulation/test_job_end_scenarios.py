@@ -83,16 +83,16 @@ def test_coordinator_that_the_last_leader_never_heard_does_not_reopen_the_job():
     (first,) = cluster.list_hosts("coordinator")
     cluster.launch_id += 1
     (second,) = cluster.add_hosts([("coordinator",)])
-    cluster.run_until(lambda: cluster.launch_id in cluster.checker.newest.launch_ids)
+    cluster.run_until(lambda: cluster.launch_id in cluster.checker.newest.launch.launch_ids)
     cluster.launch_id -= 1
     cluster.partition_network([second])
     cluster.crash_node(cluster.find_leader())
     cluster.start(first)
     cluster.run_to_end()
-    generation = cluster.checker.newest.launch_generation
+    generation = cluster.checker.newest.launch.first_generation
     heal_network(cluster)
     cluster.run_for(FAILURE_TIMEOUT)
     cluster.cut_power(first)
     cluster.run_for(LONG_WAIT_SECONDS)
     assert cluster.find_leader().host is second
-    assert cluster.checker.newest.launch_generation == generation
+    assert cluster.checker.newest.launch.first_generation == generation

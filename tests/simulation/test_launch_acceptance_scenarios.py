@@ -128,8 +128,8 @@ def test_commit_of_local_snapshots_drops_the_previous_outcome_and_reopens_the_ar
     cluster.crash_node(cluster.find_leader())
     cluster.run_for(0.2)
     heal_network(cluster)
-    assert cluster.checker.newest.cleared_outcome and cluster.checker.newest.archive.is_final
+    assert cluster.checker.newest.launch.cleared_outcome and cluster.checker.newest.archive.is_final
     cluster.run_until_step(step + 1)
     record = cluster.checker.newest
     assert cluster.list_events("commit")[-1]["on_demand"]
-    assert record.cleared_outcome is None and not record.archive.is_final
+    assert record.launch.cleared_outcome is None and not record.archive.is_final

@@ -172,8 +172,8 @@ def test_rollback_restores_the_fingerprints_of_its_checkpoint(monkeypatch):
     cluster.relaunch_job(allowed_changes=("code",))
     cluster.run_until_step(10)
     record = cluster.checker.newest
-    assert record.environment == {"code": "second"}
-    assert record.truncate_history(4).environment == {"code": "first"}
+    assert record.index.environment == {"code": "second"}
+    assert record.truncate_history(4).index.environment == {"code": "first"}
 
 
 def test_allowed_arithmetic_is_compared_by_the_next_launch(monkeypatch):

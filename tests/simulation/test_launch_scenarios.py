@@ -5,6 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
+from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.control import Command
 from stepmark.protocol.lost_variables import REFUSAL_REASON
@@ -44,7 +45,7 @@ def set_environment(monkeypatch, **environment):
 
 
 def list_lost_names(cluster):
-    return [variable.name for variable in cluster.checker.newest.lost_variables]
+    return [variable.name for variable in cluster.checker.newest.diagnostics.lost_variables]
 
 
 def test_allowed_change_lasts_until_the_first_commit_of_its_launch():
@@ -181,10 +182,13 @@ def test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader():
 
 
 def test_status_names_recorded_variables_during_an_election(monkeypatch):
-    monkeypatch.setattr(
-        "stepmark.coordinator.leader.mark_variables_declared",
-        lambda record: replace(record, lost_variables=(LostVariable("total", 1, True),)),
-    )
+    update_record = FailureRecorder.update_record
+
+    def add_lost_variable(*arguments):
+        variables = (LostVariable("total", 1, True),)
+        return update_record(*arguments).replace_diagnostics(lost_variables=variables)
+
+    monkeypatch.setattr(FailureRecorder, "update_record", add_lost_variable)
     cluster = start_cluster(step_count=100)
     cluster.run_until_step(5)
     leader = cluster.find_leader()

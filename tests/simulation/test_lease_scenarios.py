@@ -20,7 +20,7 @@ def test_restarted_coordinator_retains_a_leased_checkpoint_until_its_renewal_is_
     assert cluster.checker.newest.checkpoints[0].step == step
     cluster.run_for(LEASE_SECONDS)
     assert cluster.checker.newest.checkpoints[0].step > step
-    assert cluster.checker.newest.leased_steps == ()
+    assert cluster.checker.newest.index.leased_steps == ()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="crash_loses_unrecorded_lease")

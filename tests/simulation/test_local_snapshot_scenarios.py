@@ -59,7 +59,7 @@ def test_failure_that_leaves_memory_intact_commits_the_newest_set_first(fault_ta
     assert step > COMMITTED_STEP
     assert [e["step"] for e in cluster.list_events("commit") if e.get("on_demand")] == [step]
     record = cluster.checker.newest
-    assert (record.failure_count, record.machine_loss_count) == (1, 0)
+    assert (record.diagnostics.failure_count, record.diagnostics.machine_loss_count) == (1, 0)
 
 
 @pytest.mark.parametrize(("buffer_count", "download_count"), [(2, 3), (3, 1)])
@@ -69,7 +69,7 @@ def test_set_with_one_rank_missing_is_not_committed(buffer_count, download_count
     assert list_restart_steps(cluster) == [COMMITTED_STEP]
     assert len({event["rank"] for event in cluster.list_events("download")}) == download_count
     record = cluster.checker.newest
-    assert (record.failure_count, record.machine_loss_count) == (1, 1)
+    assert (record.diagnostics.failure_count, record.diagnostics.machine_loss_count) == (1, 1)
 
 
 def test_set_is_committed_once_restarted_storage_nodes_are_confirmed():

@@ -284,7 +284,7 @@ def test_record_does_not_grow_with_the_milestones():
 
     def measure_record():
         encoded = cluster.list_hosts("storage")[0].disk.state.encoded_record
-        return len(encoded) - len(cluster.checker.newest.timeline)
+        return len(encoded) - len(cluster.checker.newest.diagnostics.timeline)
 
     size = measure_record()
     cluster.run_to_end()
@@ -320,7 +320,7 @@ def test_milestones_beyond_the_limit_on_parts_are_skipped(monkeypatch):
     monkeypatch.setattr(retention, "MAX_RETAINED_PARTS", 10)
     cluster = Cluster(Settings(step_count=20, options={"milestone_steps": 1}))
     cluster.run_to_end()
-    assert cluster.checker.newest.skipped_milestone_count == 15
+    assert cluster.checker.newest.index.skipped_milestone_count == 15
 
 
 def test_manifest_that_fits_no_frame_fails_the_job_with_the_cause(monkeypatch):

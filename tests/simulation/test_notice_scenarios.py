@@ -22,7 +22,7 @@ def start_machines(count=12, workers=8, **settings):
         workers=workers, spares=count - workers, storage_nodes=count, **settings
     )
     cluster.send_command(Command("pin", cluster.get_committed_step(), edit_id=1))
-    cluster.run_until(lambda: cluster.checker.newest.edit_ids)
+    cluster.run_until(lambda: cluster.checker.newest.index.edit_ids)
     cluster.run_until_step(10)
     return cluster
 

@@ -65,7 +65,7 @@ def test_orderly_shutdown_allows_a_restart_without_a_minority(node_count):
 @each_size
 def test_commit_that_only_one_witness_holds_is_waited_for(node_count):
     cluster = start_cluster(storage_nodes=node_count)
-    named = cluster.checker.newest.witnesses
+    named = cluster.checker.newest.membership.witnesses
     late = next(h for h in cluster.list_hosts("agent") if h.disk.state.node_id in named)
     erase_commits_from_every_voter(cluster, set(cluster.list_hosts("witness")) - {late})
     assert (step := cluster.get_committed_step()) > 4
@@ -153,7 +153,7 @@ def test_absent_voters_and_an_image_of_a_shutdown_cannot_hide_a_later_run(absent
 
 def test_witness_on_an_image_from_before_the_job_takes_part():
     cluster = start_cluster(workers=4)
-    named = cluster.checker.newest.witnesses
+    named = cluster.checker.newest.membership.witnesses
     late = next(h for h in cluster.list_hosts("agent") if h.disk.state.node_id in named)
     wipe_minority(cluster)
     cluster.replace_disk(late, Disk(AcceptorState(late.disk.state.node_id)))
@@ -165,19 +165,19 @@ def test_witness_on_an_image_from_before_the_job_takes_part():
 
 def test_job_replaces_witnesses_that_are_all_lost():
     cluster = start_cluster()
-    lost = set(cluster.checker.newest.witnesses)
+    lost = set(cluster.checker.newest.membership.witnesses)
     for host in cluster.list_hosts("witness"):
         cluster.replace_disk(host)
         cluster.start(host)
     cluster.run_to_end()
-    assert len(set(cluster.checker.newest.witnesses) - lost) == len(lost) == 3
+    assert len(set(cluster.checker.newest.membership.witnesses) - lost) == len(lost) == 3
     assert cluster.checker.start_steps == {1: 0}
 
 
 def lose_minority_and_witnesses(cluster, wiped_role):
     """One of the lost hosts returns with an empty disk. Return the lost hosts and the old disk."""
     voters = cluster.list_hosts("storage")
-    named = cluster.checker.newest.witnesses
+    named = cluster.checker.newest.membership.witnesses
     lost = voters[: len(voters) // 2]
     lost += [host for host in cluster.list_hosts("witness") if host.disk.state.node_id in named]
     lost.sort(key=lambda host: wiped_role not in host.roles)

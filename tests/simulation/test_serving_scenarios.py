@@ -76,9 +76,9 @@ def test_wiped_disk_without_a_target_joins_after_the_record_has_dropped_its_name
     cluster = start_cluster(storage_nodes=6, step_count=1000)
     host = cluster.list_hosts("storage")[-1]
     node_id = host.disk.state.node_id
-    cluster.run_until(lambda: node_id in cluster.checker.newest.node_names)
+    cluster.run_until(lambda: node_id in cluster.checker.newest.membership.node_names)
     cluster.replace_disk(host)
-    cluster.run_until(lambda: node_id not in cluster.checker.newest.node_names)
+    cluster.run_until(lambda: node_id not in cluster.checker.newest.membership.node_names)
     cluster.run_for(1.0)
     host.has_target = False
     cluster.start(host)
@@ -160,7 +160,7 @@ def test_restored_outcome_of_a_served_job_needs_no_archive_copy():
     cluster.launch_id += 1
     host.has_target = True
     cluster.start(host)
-    cluster.run_until(lambda: cluster.checker.newest.cleared_outcome)
+    cluster.run_until(lambda: cluster.checker.newest.launch.cleared_outcome)
     for agent in cluster.list_nodes("agent"):  # The machine has --agents 0.
         cluster.crash_node(agent)
     cluster.launch_id -= 1
@@ -199,7 +199,7 @@ def test_launch_that_stops_before_its_ranks_are_assigned_archives_its_outcome():
     cluster.shut_down()
     cluster.relaunch_job()
     cluster.crash_node(cluster.list_nodes("agent")[0])
-    cluster.run_until(lambda: cluster.checker.newest.cleared_outcome)
+    cluster.run_until(lambda: cluster.checker.newest.launch.cleared_outcome)
     cluster.send_command(Command("stop"))
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     cluster.run_until(lambda: cluster.checker.newest.archive.is_final)
@@ -223,7 +223,10 @@ def test_serving_leader_does_not_report_its_outcome_to_a_majority_with_a_target(
     cluster = start_cluster(workers=2, spares=1, colocated=True, coordinators=1, step_count=10)
     cluster.run_to_end()
     status = restart_majority_with_target(cluster)
-    assert cluster.launch_id in cluster.checker.newest.launch_ids or status.superseded_launch_ids
+    assert (
+        cluster.launch_id in cluster.checker.newest.launch.launch_ids
+        or status.superseded_launch_ids
+    )
 
 
 REOPENING_XFAIL = pytest.mark.xfail(

@@ -111,7 +111,7 @@ def test_second_batch_corrects_for_spares_that_are_mostly_slow():
     for host, slowness in zip(hosts, (1.0, 1.5, 1.5, 1.3, 1.3, 1.3), strict=True):
         host.slowness = slowness
     cluster.run_until(lambda: len(cluster.list_events("move")) == 2)
-    assert cluster.checker.newest.speeds.weights == {}
+    assert cluster.checker.newest.diagnostics.speeds.weights == {}
     run_until_restart(cluster)
     assert set(hosts[1:3]) < set(list_spare_hosts(cluster))
 

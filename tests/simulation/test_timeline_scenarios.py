@@ -67,7 +67,7 @@ def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated
     assert status.dead_machines == tuple(names)
     failures = [(event["cause"], event["machines"]) for event in cluster.list_events("failure")]
     assert failures[1:] == [("coordinator", [name]) for name in names]
-    stored = load_timeline(cluster.checker.newest.timeline)
+    stored = load_timeline(cluster.checker.newest.diagnostics.timeline)
     assert (stored.state, stored.commits[-1].step) == ("finished", STEP_COUNT)
     assert stored.count_events("commit") == len(cluster.list_events("commit"))
 
@@ -127,7 +127,7 @@ def test_quarantine_and_its_cost_outlast_the_leader(monkeypatch):
     after = get_status(cluster)
     assert list(after.quarantined) == list(before.quarantined) == [host.name]
     assert after.lost_time.by_machine[host.name] == before.lost_time.by_machine[host.name] > 4
-    history = load_timeline(cluster.checker.newest.timeline).machines[host.name]
+    history = load_timeline(cluster.checker.newest.diagnostics.timeline).machines[host.name]
     assert (history.failure_counts, history.quarantine_count) == ({"exit": 2}, 1)
 
 
@@ -152,7 +152,7 @@ def test_killed_launch_is_no_failure_of_the_leaders_machine():
     cluster.run_for(100)
     cluster.relaunch_job()
     cluster.run_to_end()
-    timeline = load_timeline(cluster.checker.newest.timeline)
+    timeline = load_timeline(cluster.checker.newest.diagnostics.timeline)
     assert (timeline.launch_count, timeline.machines) == (2, {})
     assert timeline.downtime_seconds == pytest.approx(100, abs=1)
     assert timeline.get_lost_seconds() < 3

@@ -108,7 +108,7 @@ def test_long_job_repeats_about_thirty_steps_once_and_counts_no_failure(checkpoi
     cluster.run_to_end(timeout=300.0)
     [trial] = cluster.list_events("trial")
     assert abs(trial["step"] - trial["restored_step"] - TRIAL_STEPS) <= 3
-    assert cluster.checker.start_steps == {1: 0, 2: cluster.checker.newest.trial_step}
+    assert cluster.checker.start_steps == {1: 0, 2: cluster.checker.newest.launch.trial_step}
     assert not cluster.list_events("failure")
 
 
@@ -122,7 +122,7 @@ def test_snapshot_with_a_new_omission_repeats_the_trial_once(monkeypatch):
     cluster.run_to_end(timeout=300.0)
     first, second = cluster.list_events("trial")
     assert first["restored_step"] < 250 <= second["restored_step"] < 270
-    assert cluster.checker.newest.trial_step == second["restored_step"]
+    assert cluster.checker.newest.launch.trial_step == second["restored_step"]
     assert not cluster.list_events("failure")
 
 
@@ -152,6 +152,6 @@ def test_stop_during_the_trial_loses_at_most_the_reference_step(phase):
     cluster.send_command(Command("stop"))
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert cluster.get_committed_step() == cluster.sessions[1][0]._machine.step
-    assert cluster.checker.newest.trial_step is None
+    assert cluster.checker.newest.launch.trial_step is None
     cluster.relaunch_job()
     cluster.run_to_end()

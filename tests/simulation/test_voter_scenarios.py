@@ -214,7 +214,7 @@ def test_job_commits_after_the_loss_of_the_rack_of_its_first_witnesses(spare_dom
     spare.failure_domain = spare_domain
     cluster.start(spare)
     cluster.run_for(FAILURE_TIMEOUT)
-    assert bool(cluster.checker.newest.witnesses) == (spare_domain == "rack1")
+    assert bool(cluster.checker.newest.membership.witnesses) == (spare_domain == "rack1")
     for host in cluster.hosts:
         if host.failure_domain == "rack0":
             host.find_acceptor().kill()

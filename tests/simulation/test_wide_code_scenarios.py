@@ -28,7 +28,7 @@ def start_fleet(machine_count, domain_sizes=(), **settings):
         assign_domains(cluster, domain_sizes)
     cluster.run_until_step(4)
     cluster.send_command(Command("pin", 4, edit_id=1))
-    cluster.run_until(lambda: cluster.checker.newest.edit_ids)
+    cluster.run_until(lambda: cluster.checker.newest.index.edit_ids)
     return cluster
 
 
@@ -121,8 +121,8 @@ def test_fleet_that_shrinks_keeps_committing_and_lowers_parity_only_with_its_vot
             cluster.destroy_host(host)
         wait_until_repaired(cluster)
         cluster.run_until_step(cluster.get_committed_step() + 4)
-    assert all(r.parity_count == 3 for r in checker.synced.values() if len(r.voters) > 5)
-    assert checker.newest.parity_count == get_redundancy(cluster) == 2
+    assert all(r.membership.parity_count == 3 for r in checker.synced.values() if len(r.voters) > 5)
+    assert checker.newest.membership.parity_count == get_redundancy(cluster) == 2
 
 
 def test_attempt_waits_instead_of_lowering_its_parity():
@@ -188,14 +188,14 @@ def test_parity_option_holds_until_a_launch_changes_it():
 def test_holder_groups_outlast_leaders_and_replacements():
     cluster = start_fleet(44, step_count=60, options={"checkpoint_steps": 4})
     checker = cluster.checker
-    groups = list(map(set, checker.newest.holder_groups))
+    groups = list(map(set, checker.newest.membership.holder_groups))
     assert list(map(len, groups)) == [22, 22]
     lost = list_pinned_holders(cluster)[:2]
     replace_machines(cluster, lost)
     cluster.crash_node(cluster.find_leader())
     cluster.start(cluster.hosts[0])
     wait_until_repaired(cluster)
-    updated = list(map(set, checker.newest.holder_groups))
+    updated = list(map(set, checker.newest.membership.holder_groups))
     lost_ids = {host.disk.state.node_id for host in lost}
     assert all(old - new <= lost_ids for old, new in zip(groups, updated, strict=True))
     for stored in checker.newest.iterate_objects():

@@ -3,12 +3,18 @@
 import math
 import signal
 
-from stepmark.agent.actions import AgentAction, CancelTransfer, KillWorker, StartRewrite
-from stepmark.agent.archive_slot import ArchiveSlot
+from stepmark.agent.actions import (
+    AgentAction,
+    KillWorker,
+    StartArchiveTask,
+    StartRewrite,
+)
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.buffer_state import BufferState
 from stepmark.agent.step_window import StepWindow
+from stepmark.agent.task_slot import TaskSlot
 from stepmark.agent.worker_state import WorkerState, describe_exit
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import (
     EXTERNAL_KILL,
@@ -21,7 +27,7 @@ from stepmark.protocol.agent import (
     StoreOutage,
     Upload,
 )
-from stepmark.protocol.archive import ArchiveResult
+from stepmark.protocol.archive import ArchiveResult, CopyObject
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.progress import Progress, StepTimes
@@ -74,9 +80,8 @@ class AgentMachine:
         self._load_seconds = math.inf
         self._import_error_count = 0
         self._last_rank = self._index.rank
-        self._rewrite_result: RewriteResult | None = None
-        self._running_rewrite: StartRewrite | None = None
-        self._archive = ArchiveSlot()
+        self._rewrite = TaskSlot[RewriteResult]("rewrite")
+        self._archive = TaskSlot[ArchiveResult]("archive")
         self._killed_import_count = 0
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
@@ -183,7 +188,7 @@ class AgentMachine:
         return self._reconcile_state(now)
 
     def handle_rewrite_done(self, now: float, result: RewriteResult) -> list[AgentAction]:
-        self._running_rewrite, self._rewrite_result = None, result
+        self._rewrite.finish_task(result)
         return self._reconcile_state(now)
 
     def handle_archive_done(self, now: float, result: ArchiveResult) -> list[AgentAction]:
@@ -222,8 +227,13 @@ class AgentMachine:
         actions = [
             *self.buffers.reconcile_upload(directive, has_no_writer),
             *self.buffers.reconcile_restore(directive, has_no_writer),
-            *self._reconcile_rewrite(),
-            *self._archive.reconcile_task(directive.archive_task, self.buffers.contents),
+            *self._rewrite.reconcile_task(
+                directive.rewrite and directive.rewrite.key, self._create_rewrite_start
+            ),
+            *self._archive.reconcile_task(
+                directive.archive_task and directive.archive_task.task_id,
+                self._create_archive_start,
+            ),
             *self._reconcile_worker(now),
             *self._publish_report(now),
         ]
@@ -231,20 +241,17 @@ class AgentMachine:
         self._index = BufferIndex(job_id, self._last_rank, tuple(self.buffers.contents))
         return actions if self._index == previous else [self._index, *actions]
 
-    def _reconcile_rewrite(self) -> list[AgentAction]:
+    def _create_rewrite_start(self) -> StartRewrite | None:
         rewrite, placement = self.directive.rewrite, self.directive.placement
-        if running := self._running_rewrite:
-            return (
-                []
-                if rewrite and rewrite.key == running.rewrite.key
-                else [CancelTransfer("rewrite")]
-            )
-        if self._rewrite_result and (rewrite is None or rewrite.key != self._rewrite_result.key):
-            self._rewrite_result = None
-        if rewrite is None or placement is None or self._rewrite_result:
-            return []
-        self._running_rewrite = StartRewrite(rewrite, placement)
-        return [self._running_rewrite]
+        return StartRewrite(rewrite, placement) if rewrite and placement else None
+
+    def _create_archive_start(self) -> StartArchiveTask | None:
+        if (task := self.directive.archive_task) is None:
+            return None
+        indexes = {c.seal.part_digest: i for i, c in enumerate(self.buffers.contents) if c.seal}
+        if isinstance(work := task.work, CopyObject) and work.key.kind == "part":
+            return StartArchiveTask(task, indexes.get(work.sources[0].digest))
+        return StartArchiveTask(task, None)
 
     def _reconcile_worker(self, now: float) -> list[AgentAction]:
         worker, directive, buffers = self._worker, self.directive, self.buffers
@@ -298,9 +305,12 @@ class AgentMachine:
         worker.start_time = now if worker.start_time is None else worker.start_time
         if worker.load_time is not None:
             return False
-        backoff, seconds = 4.0 ** min(self._killed_import_count, 16), now - worker.start_time
-        is_blocked = min(seconds, self.idle_seconds) > BLOCKED_IMPORT_SECONDS * backoff
-        return is_blocked or seconds > COMPUTING_IMPORT_SECONDS * backoff
+        blocked_timeout, computing_timeout = (
+            compute_backoff_seconds(timeout, self._killed_import_count, factor=4.0)
+            for timeout in (BLOCKED_IMPORT_SECONDS, COMPUTING_IMPORT_SECONDS)
+        )
+        seconds = now - worker.start_time
+        return min(seconds, self.idle_seconds) > blocked_timeout or seconds > computing_timeout
 
     def _retries_import(self) -> bool:
         failure_count = self._import_error_count + self._killed_import_count
@@ -329,7 +339,7 @@ class AgentMachine:
         preload = None if directive.assignment else buffers.running_restore
         upload, reference = buffers.get_upload(directive.permit)
         next_upload, next_reference = buffers.get_upload(directive.next_permit)
-        results = (upload, bool(reference), next_upload, bool(next_reference), self._rewrite_result)
+        results = (upload, bool(reference), next_upload, bool(next_reference), self._rewrite.result)
         changes = (ready, self._load_error, self._failure, preload, *results, self._archive.result)
         if changes == self._published:
             return []
@@ -358,7 +368,7 @@ class AgentMachine:
             snapshot_age_seconds=now - self._snapshot_time,
             reference=reference,
             local_snapshots=buffers.list_local_snapshots(),
-            rewrite=self._rewrite_result,
+            rewrite=self._rewrite.result,
             idle_seconds=self.idle_seconds,
             step_times=self._steps.times,
             store_error=self._store_error,

@@ -15,6 +15,7 @@ from stepmark.agent.actions import (
 from stepmark.agent.archive_tasks import ArchiveTaskRunner
 from stepmark.agent.part_upload import PartUpload
 from stepmark.agent.workspaces import BufferWorkspace, Spool, SpoolView
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockHasher, BlockView, combine_digests
@@ -91,7 +92,7 @@ class Transfers:
         buffer = self._buffers[action.buffer_index].get_view(get_buffer_size(part, contents))
         if not action.download:
             return matches_digest(buffer[: part.size], part.digest), None
-        delay, workspace = 0.01, BufferWorkspace(self._buffers[1 - action.buffer_index])
+        failure_count, workspace = 0, BufferWorkspace(self._buffers[1 - action.buffer_index])
         self.source.timeout_seconds = self._job.failure_timeout / 2
         while not transfer.cancelled.is_set():
             try:
@@ -99,7 +100,8 @@ class Transfers:
             except CorruptionError as error:
                 return False, str(error)
             except TransferError as error:
-                delay = min(2 * delay, 1.0)
+                failure_count += 1
+                delay = compute_backoff_seconds(0.01, failure_count, max_seconds=1.0)
                 if delay > 0.1:
                     report_wait(str(error))
                 self.source.timeout_seconds = min(1.5 * self.source.timeout_seconds, 60.0)

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from stepmark.agent.file_lists import FileListRelay
 from stepmark.agent.worker_process import WorkerProcess
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.descendants import kill_processes
@@ -53,7 +54,7 @@ class WorkerSupervisor:
         handle_exit: Callable[[int, Progress], None],
     ) -> None:
         """Both get the exit code and the last progress. handle_exit waits for the process tree."""
-        delay = 0.0
+        delay, crash_count = 0.0, 0
         while True:
             start_time = time.monotonic() + delay
             while not self.worker.exit_code.done():
@@ -65,7 +66,8 @@ class WorkerSupervisor:
             self._page.set_activity(0, "idle")
             await self._kill_orphans()
             is_crash_loop = time.monotonic() - start_time < 1.0 and exit_code != -signal.SIGKILL
-            delay = min(2 * delay + 0.02, 0.5) if is_crash_loop else 0.0
+            crash_count = crash_count + 1 if is_crash_loop else 0
+            delay = crash_count and compute_backoff_seconds(0.02, crash_count, max_seconds=0.5)
             self.worker = self._promote_standby() or self._start_process(delay)
             handle_exit(exit_code, progress)
 

@@ -128,7 +128,7 @@ def write_output(
             if history:
                 history.check_record(view.record)
             else:
-                warn_of_lost_variables(view.record.lost_variables)
+                warn_of_lost_variables(view.record.diagnostics.lost_variables)
             if rank is not None and view.record.world_size:
                 view.check_rank(rank)
             ranks = range(view.record.world_size) if rank is None else (rank,)
@@ -197,7 +197,7 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
     if unreachable_count:
         print(f"not verified: {unreachable_count} objects are unreachable", file=sys.stderr)
     size = sum(health.stored.size for health in results)
-    lost_variables = job.get_view().record.lost_variables
+    lost_variables = job.get_view().record.diagnostics.lost_variables
     if as_json:
         counts = {"objects": len(results), "bytes": size, "unreadable_objects": lost_count}
         print_json(

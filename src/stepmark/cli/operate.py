@@ -237,7 +237,7 @@ def _edit_record(job: Job, command: Command, timeout: float) -> None:
 
     def is_committed(_: JobStatus) -> bool:
         view = job.get_view(refresh=True)
-        if command.edit_id in view.record.edit_ids:
+        if command.edit_id in view.record.index.edit_ids:
             return True
         view.find_checkpoint(command.step)  # Raises if the job has meanwhile deleted it.
         return False

@@ -71,7 +71,7 @@ def export_checkpoint(
     _check_overwrite(overwrite, accept_lost_output)
     with keep_readable(job):
         reader = CheckpointReader(job, step, accept_lost_output)
-        warn_of_lost_variables(reader.record.lost_variables)
+        warn_of_lost_variables(reader.record.diagnostics.lost_variables)
         if weights is not None:
             weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
             _print_copy(f"exported {weights} of step {reader.checkpoint.step}", destination)
@@ -98,7 +98,7 @@ def archive_checkpoint(
         handler = signal.signal(signal.SIGTERM, _exit_after_cleanup)
         stack.callback(signal.signal, signal.SIGTERM, handler)
         reader = CheckpointReader(job, step, accept_lost_output)
-        warn_of_lost_variables(reader.record.lost_variables)
+        warn_of_lost_variables(reader.record.diagnostics.lost_variables)
         archive_writer.archive_checkpoint(reader, destination, overwrite)
     if reader.checkpoint.named_code:
         print(format_named_code(reader.checkpoint.named_code), file=sys.stderr)
@@ -190,18 +190,18 @@ def write_report(
 def _find_machine_record(run_dir: Path) -> ControlRecord | None:
     """The event log of one of many machines lacks the generations that others led."""
     record = find_highest_record([run_dir / "storage", run_dir / "witness"])
-    return record if record and load_timeline(record.timeline).launch_count else None
+    return record if record and load_timeline(record.diagnostics.timeline).launch_count else None
 
 
 def _render_record(record: ControlRecord, name: str, live_timeline: bytes = b"") -> str:
     from stepmark.monitoring.report import render_report
 
-    timeline = load_timeline(live_timeline or record.timeline)
+    timeline = load_timeline(live_timeline or record.diagnostics.timeline)
     if not timeline.launch_count:
         raise UsageError(f"the job at {name} has no stored history yet; use --events")
     if record.outcome:
         timeline.message = record.outcome.message
-    return render_report(timeline, name, 0, record.failure_log.list_dead_machines())
+    return render_report(timeline, name, 0, record.diagnostics.failure_log.list_dead_machines())
 
 
 def _render_event_logs(paths: list[Path], run_dir: Path | None) -> str:

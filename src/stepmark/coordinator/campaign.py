@@ -4,6 +4,7 @@ import random
 
 from msgspec.structs import replace
 
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.coordinator.checkpoint.placement import count_domains
 from stepmark.coordinator.copied_disks import CopiedDisks
 from stepmark.coordinator.live_timeline import import_timeline
@@ -14,7 +15,14 @@ from stepmark.protocol.archive import create_origin_state
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
-from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority, has_quorum
+from stepmark.quorum.record import (
+    NO_VERSION,
+    ControlRecord,
+    LaunchSection,
+    MembershipSection,
+    has_majority,
+    has_quorum,
+)
 from stepmark.quorum.shutdown import find_wiped_members
 from stepmark.quorum.tolerance import choose_parity_count
 
@@ -63,10 +71,8 @@ class Campaign:
         proposer, registry = self._proposer, self._registry
         if proposer.committed is None:
             registry.select_most_common_job()
-        proposer.minimum_sequence = max(
-            (r.record_sequence for r in registry.agents.values() if r.job_id == registry.job_id),
-            default=0,
-        )
+        agents = (r for r in registry.agents.values() if r.job_id == registry.job_id)
+        proposer.set_minimum_sequence(max((r.record_sequence for r in agents), default=0))
         if known := proposer.known:
             registry.set_known_record(known)
         excluded = self._copied_disks.choose_excluded_nodes(now, registry.list_job_disks())
@@ -134,7 +140,9 @@ class Campaign:
         is_behind = record.version.sequence < self._proposer.minimum_sequence
         if self._proposer.has_quorum(record, nodes) and not is_behind:
             return describe_manifest_wait(proposer, record, nodes)
-        names = join_names(record.node_names[node] for node in record.get_members() - nodes.keys())
+        names = join_names(
+            record.membership.node_names[node] for node in record.get_members() - nodes.keys()
+        )
         if is_behind:
             return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"
         message = f"waiting for a quorum of storage nodes; missing: {names}"
@@ -180,7 +188,8 @@ class Campaign:
             # Every failed election counts, also another candidate's: journal/election-backoff.md.
             highest = max(report.promised_generation for report in nodes.values())
             failed_count = max(0, highest - record.version.generation)
-            backoff = self._rng.uniform(0, 4 ** min(failed_count, 2) - 1)
+            retry_intervals = compute_backoff_seconds(1, failed_count, factor=4, max_exponent=2)
+            backoff = self._rng.uniform(0, retry_intervals - 1)
             start_time = now + (self._priority / 3 + backoff) * self._config.retry_seconds
         if now < start_time:
             self._start_time = start_time
@@ -204,9 +213,9 @@ class Campaign:
         self.message = problem = f"none of the {len(storage)} storage nodes holds a job"
         if (record := self._proposer.fetch_highest_record(now, witnesses)) is None:
             return None
-        voters = {*record.voters, *record.next_voters}
+        voters = {*record.voters, *record.membership.next_voters}
         if missing := voters - find_wiped_members(record, storage) - storage.keys():
-            names = join_names(record.node_names[node] for node in missing)
+            names = join_names(record.membership.node_names[node] for node in missing)
             machines = join_names({report.info.machine for report in witnesses.values()})
             self.message += f"; waiting for the other nodes of the job on {machines}: {names}"
             return None
@@ -214,7 +223,7 @@ class Campaign:
 
     def _prepare_creation(self, nodes: LiveNodes) -> str | None:
         config = self._config
-        self._proposer.known = None
+        self._proposer.set_initial_record(None)
         errors = {r.info.name: r.disk_error for r in nodes.values() if r.disk_error}
         founders = {node: report for node, report in nodes.items() if report.disk_is_healthy}
         self.message = (
@@ -237,7 +246,8 @@ class Campaign:
         is_minority = 2 * coordinator_count < self._coordinator_count  # The others may have a job.
         if self._may_create and not (has_job or is_blocked or is_minority):
             if self._priority == 0:
-                self._proposer.known = record = self._create_record(founders)
+                record = self._create_record(founders)
+                self._proposer.set_initial_record(record)
                 self.created_job_id = record.job_id
             return None
         problem = f"none of the {len(nodes)} storage nodes holds a job"
@@ -269,10 +279,12 @@ class Campaign:
         record = ControlRecord(
             job_id=1 + self._rng.getrandbits(62),
             version=NO_VERSION,
-            world_size=self._config.workers,
-            voters=tuple(sorted(nodes)),
-            node_names={node: report.info.name for node, report in nodes.items()},
-            parity_count=choose_parity_count(r.info.failure_domain for r in nodes.values()),
+            launch=LaunchSection(world_size=self._config.workers),
+            membership=MembershipSection(
+                voters=tuple(sorted(nodes)),
+                node_names={node: report.info.name for node, report in nodes.items()},
+                parity_count=choose_parity_count(r.info.failure_domain for r in nodes.values()),
+            ),
         )
         if (archived := self._archived) is None:
             return record
@@ -286,28 +298,33 @@ class Campaign:
             }
         )
         (checkpoint,), outcome = archived.checkpoints, archived.outcome
-        return replace(
-            record,
-            world_size=archived.world_size,
-            checkpoints=(replace(checkpoint, generation=0, attempt=0, is_milestone=False),),
-            outputs=archived.outputs,
-            environment=archived.environment,
-            input_fingerprint=archived.input_fingerprint,
-            input_step=archived.input_step,
-            archive_url=self._config.archive_url,
-            archive=create_origin_state(archived),
-            outcome=outcome if outcome and outcome.blocking else None,
-            lost_variables=archived.lost_variables,
-            launch_options=archived.launch_options,
-            timeline=import_timeline(archived.timeline),
+        return (
+            record.replace_launch(
+                world_size=archived.world_size,
+                outcome=outcome if outcome and outcome.blocking else None,
+                options=archived.launch.options,
+            )
+            .replace_index(
+                checkpoints=(replace(checkpoint, generation=0, attempt=0, is_milestone=False),),
+                outputs=archived.outputs,
+                environment=archived.index.environment,
+                input_fingerprint=archived.index.input_fingerprint,
+                input_step=archived.index.input_step,
+                archive_url=self._config.archive_url,
+                archive=create_origin_state(archived),
+            )
+            .replace_diagnostics(
+                lost_variables=archived.diagnostics.lost_variables,
+                timeline=import_timeline(archived.diagnostics.timeline),
+            )
         )
 
     def _find_lost_quorum(self, record: ControlRecord, nodes: LiveNodes) -> str | None:
         lost = find_wiped_members(record, nodes)
-        if {*record.voters, *record.next_voters} - lost - nodes.keys():
+        if {*record.voters, *record.membership.next_voters} - lost - nodes.keys():
             return None  # An unreachable voter may hold a newer record, with other voters.
         remaining = record.get_members() - lost
-        names = join_names(record.node_names[node] for node in lost)
+        names = join_names(record.membership.node_names[node] for node in lost)
         if not has_majority(record, remaining):
             if remaining - nodes.keys():
                 return None  # After a rollback of a voter's disk, so may an unreachable witness.

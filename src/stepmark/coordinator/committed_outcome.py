@@ -53,7 +53,7 @@ class CommittedOutcome:
         if not (record and record.outcome and context.info.launch_id in record.outcome.launch_ids):
             return None
         is_archived = context.config.archive_destination or (
-            record.launch_options and record.launch_options.archive_destination
+            record.launch.options and record.launch.options.archive_destination
         )
         is_pending = is_archived and record.checkpoints and not record.archive.is_final
         return None if is_pending else record

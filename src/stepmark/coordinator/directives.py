@@ -102,7 +102,7 @@ class Directives:
         bases = _choose_delta_bases(inputs.record, inputs.storage)
         restores, plans = _build_restores(inputs), _add_share_bases(inputs)
         requirements = get_requirements(self._context, inputs.record)
-        file_lists = inputs.record.launch_file_lists if requirements else {}
+        file_lists = inputs.record.launch.file_lists if requirements else {}
         digests = {key: file_list.omit_sizes() for key, file_list in file_lists.items()}
         requested: dict[int, dict[str, FileList]] = {}
         for process_id, key in self._requested_lists:
@@ -240,5 +240,5 @@ def _build_directive(
         next_permit=inputs.next_permit if assignment else None,
         requirements=requirements,
         file_lists=file_lists,
-        launch_generation=record.launch_generation if inputs.assignments else 0,
+        launch_generation=record.launch.first_generation if inputs.assignments else 0,
     )

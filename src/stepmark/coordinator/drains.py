@@ -95,27 +95,31 @@ class Drains:
 
         busy_agents have a rank or a rewrite. The caller must propose the result.
         """
-        if not (self.plan.drains or record.drains):
+        if not (self.plan.drains or record.membership.drains):
             return record
         completed = []
         is_uploading = any(attempt < self._first_attempt for attempt in uploading_attempts)
-        if not (is_uploading or are_voters_changing or record.next_voters):
+        if not (is_uploading or are_voters_changing or record.membership.next_voters):
             completed = self._list_idle_drains(record, storage, busy_agents)
         for drain in completed:
             self.drained_nodes |= self._list_node_ids(record, drain)
         generation = record.version.generation
-        added = [d for d in self.plan.drains if d not in record.drains]
+        added = [d for d in self.plan.drains if d not in record.membership.drains]
         drains = tuple(
             replace(drain, is_complete=drain in completed, generation=generation)
             if drain in completed or drain in added
             else drain
             for drain in self._list_unexpired_drains(record) + added
         )[-MAX_RECORDED_DRAINS:]
-        return record if drains == record.drains else replace(record, drains=drains)
+        return (
+            record
+            if drains == record.membership.drains
+            else record.replace_membership(drains=drains)
+        )
 
     def add_status(self, status: JobStatus, record: ControlRecord) -> JobStatus:
         """record must be committed."""
-        if not (self.plan.drains or record.drains):
+        if not (self.plan.drains or record.membership.drains):
             return status
         live = set(map(_get_launcher, _list_processes(self._context)))
         complete = [drain for drain in self._list_unexpired_drains(record) if drain.is_complete]
@@ -136,7 +140,7 @@ class Drains:
     ) -> DrainPlan:
         """A drain that the job cannot afford is suspended, unless its machine leaves regardless."""
         requests, is_stopping = operations.list_drains(), operations.stop_requested
-        if not (requests or record.drains):
+        if not (requests or record.membership.drains):
             return DrainPlan(must_stop=is_stopping)
         drains = self._merge_requests(record, requests)
         chosen = [drain for drain in drains if drain.is_complete or drain.is_forced]
@@ -232,7 +236,7 @@ class Drains:
         """Return the machine's storage node and witness, under any launcher, also if silent."""
         nodes = self._registry.storage | self._registry.witnesses
         live = {node for node, r in nodes.items() if r.info.machine == drain.machine}
-        absent = record.node_names.keys() - nodes.keys()
+        absent = record.membership.node_names.keys() - nodes.keys()
         return live | {n for n in absent if record.get_location(n).machine == drain.machine}
 
     def _create_plan(self, record: ControlRecord, drains: Sequence[Drain]) -> DrainPlan:
@@ -260,7 +264,7 @@ class Drains:
         expected = {_get_launcher(info) for _, info in self._registry.list_expected_nodes()}
 
         def has_expired(drain: Drain) -> bool:
-            if not drain.is_complete and drain.generation < record.launch_generation:
+            if not drain.is_complete and drain.generation < record.launch.first_generation:
                 return True
             if drain.launcher in live:
                 return False
@@ -270,10 +274,10 @@ class Drains:
                 return False
             return drain.is_forced and not self._list_node_ids(record, drain)
 
-        return [drain for drain in record.drains if not has_expired(drain)]
+        return [drain for drain in record.membership.drains if not has_expired(drain)]
 
     def _may_proceed(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
-        if self._is_starting and set(drains).issubset(record.drains):
+        if self._is_starting and set(drains).issubset(record.membership.drains):
             return True  # An earlier leader has decided.
         return self._can_afford(record, drains)
 
@@ -300,7 +304,7 @@ class Drains:
 
     def _has_vote(self, record: ControlRecord, drain: Drain) -> bool:
         node_ids = self._list_node_ids(record, drain)
-        return not node_ids.isdisjoint((*record.voters, *record.next_voters))
+        return not node_ids.isdisjoint((*record.voters, *record.membership.next_voters))
 
 
 def list_needed_nodes(record: ControlRecord, storage: StorageMap) -> set[int]:
@@ -308,7 +312,7 @@ def list_needed_nodes(record: ControlRecord, storage: StorageMap) -> set[int]:
 
     Also return each listed node without a vote, on which the manifest files may still depend.
     """
-    needed = {*record.storage_nodes}.difference(record.voters).union(record.witnesses)
+    needed = {*record.storage_nodes}.difference(record.voters).union(record.membership.witnesses)
     recoverable = (stored for stored in record.iterate_objects() if not storage.is_lost(stored))
     return needed.union(node for stored in recoverable for node in stored.holders)
 

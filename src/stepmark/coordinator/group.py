@@ -44,7 +44,7 @@ class RankGroup:
             history,
             record.version.generation,
             failed_steps,
-            record.launch_generation,
+            record.launch.first_generation,
         )
         self.trial = TrialRestore(context.config, record)
         self.stopped_agents = StoppedAgents(context, assignments)
@@ -55,7 +55,7 @@ class RankGroup:
         """Every rank has restored its state."""
         self.has_returned = False
         first = next(iter(assignments.values()))
-        self.requirements = LaunchRequirements(first.options, record.launch_environment or {})
+        self.requirements = LaunchRequirements(first.options, record.launch.environment or {})
         self.step = self._start_step = first.start_step or 0
         self.step_count: int | None = None
         self._context = context

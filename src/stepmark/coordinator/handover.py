@@ -48,7 +48,9 @@ class Handover:
 
     def _is_draining(self, known: ControlRecord | None) -> bool:
         """Whether it is draining and another coordinator can take over. No other creates a job."""
-        complete = [drain for drain in known.drains if drain.is_complete] if known else []
+        complete = (
+            [drain for drain in known.membership.drains if drain.is_complete] if known else []
+        )
         drains = complete + self._operations.list_drains()
         return bool(self._context.registry.job_id) and should_yield_leadership(
             self._context, drains

@@ -46,7 +46,9 @@ class LaunchState:
 
     def take_archive_owner(self, record: ControlRecord) -> ArchiveOwner | None:
         """Return the owner once, and only if this coordinator has started the launch."""
-        self._has_led_first_generation |= record.launch_generation == record.version.generation
+        self._has_led_first_generation |= (
+            record.launch.first_generation == record.version.generation
+        )
         if self.config.archive_destination != self._command_config.archive_destination:
             self._archive_owner = None
         if not self._has_led_first_generation:

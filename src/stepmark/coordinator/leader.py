@@ -3,9 +3,7 @@
 import enum
 from typing import Literal, NamedTuple
 
-from msgspec.structs import replace
-
-from stepmark.coordinator.archive.schedule import ArchiveSchedule, reopen_archive
+from stepmark.coordinator.archive.schedule import ArchiveSchedule
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
 from stepmark.coordinator.checkpoint.placement import StorageMap
@@ -15,32 +13,33 @@ from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.drains import Drains
 from stepmark.coordinator.evacuation import Evacuation
 from stepmark.coordinator.group import RankGroup
-from stepmark.coordinator.live_timeline import EventFields
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.outcome import OutcomeDecision, get_committed_outcome
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
-from stepmark.coordinator.recovery.lost_variables import mark_variables_declared
 from stepmark.coordinator.recovery.outages import OutageLog
 from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import (
-    is_job_served,
     is_launch_recorded,
-    list_launcher_ids,
-    start_launch,
-    update_launch,
 )
 from stepmark.coordinator.scheduling.moves import Moves
 from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.spares import list_spares
-from stepmark.coordinator.scheduling.trial import TrialPhase, withdraw_refused_trial
+from stepmark.coordinator.scheduling.trial import TrialPhase
 from stepmark.coordinator.storage_view import StorageView
 from stepmark.coordinator.time_profile import ProfileLog
+from stepmark.coordinator.writers.diagnostics import DiagnosticsWriter
+from stepmark.coordinator.writers.index import AttemptNumbers, IndexWriter
+from stepmark.coordinator.writers.inputs import WriteInputs
+from stepmark.coordinator.writers.launch import LaunchWriter
+from stepmark.coordinator.writers.membership import MembershipWriter
+from stepmark.coordinator.writers.record import RecordWriter
 from stepmark.errors import StepmarkError
-from stepmark.quorum.identities import update_node_names
+from stepmark.protocol.control import Command
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.proposer import Proposer
-from stepmark.quorum.record import ControlRecord, Outcome
+from stepmark.quorum.record import Outcome
 
 
 class LeaderDecision(enum.Enum):
@@ -68,9 +67,10 @@ class Leader:
         self.generation = proposer.generation
         self.group: RankGroup | None = None
         self.recorder = recorder
+        self._attempts = AttemptNumbers()
         self.formation = GroupFormation(context, history, recorder)
-        self.set_commit = SetCommit(context, self.record, self._allocate_attempt)
-        self.rewrites = Rewrites(context, self.generation, self._allocate_attempt)
+        self.set_commit = SetCommit(context, self.record, self._attempts.allocate_number)
+        self.rewrites = Rewrites(context, self.generation, self._attempts.allocate_number)
         self.archive = ArchiveSchedule(
             context, self.generation, lambda: self.rewrites.import_count > 0
         )
@@ -88,24 +88,25 @@ class Leader:
         self._storage_view = StorageView(context)
         self._profile_log = ProfileLog(context)
         self._outage_log = OutageLog(context)
-        self._next_attempt = 1
         self._must_stop = False
-        self._outcome: Outcome | None = None
-        """Decided, and perhaps not yet committed."""
-        self._outcome_client_ids: tuple[int, ...] = ()
-        """The clients whose commands arrived before _outcome was decided."""
-        self._is_outcome_kept = False
-        """Whether _outcome is that of the previous launch, whose last archive copy has ended."""
+        self._decision = OutcomeDecision(context, operations)
+        self._writer = RecordWriter(
+            LaunchWriter(context, self.formation),
+            IndexWriter(context, self._attempts, self.set_commit, self.rewrites, self.archive),
+            MembershipWriter(membership, self.drains, self.rewrites),
+            DiagnosticsWriter(context, recorder, self.moves),
+        )
+
+    @property
+    def _outcome(self) -> Outcome | None:
+        return self._decision.outcome
+
+    def queue_edit(self, edit: Command) -> None:
+        self._writer.checkpoint_index.queue_edit(edit)
 
     def get_outcome(self) -> Outcome | None:
         """Return the committed outcome if it applies to this launch."""
-        outcome, context = self.record.outcome, self._context
-        if outcome is None or context.info.launch_id in outcome.launch_ids:
-            return outcome
-        if not context.info.has_target:
-            return outcome
-        is_accepted = not {"replay", "dataset"}.isdisjoint(context.config.allowed_changes)
-        return outcome if outcome.blocking and not is_accepted else None
+        return get_committed_outcome(self._context, self.record)
 
     def list_confirmed_client_ids(self) -> tuple[int, ...]:
         """Return the clients for which the outcome cannot be that of an earlier launch.
@@ -113,7 +114,7 @@ class Leader:
         A quorum has accepted it since their commands arrived. It is not enough that the
         acceptances arrived later: they may have been delayed during a whole other launch.
         """
-        return self._outcome_client_ids if self.get_outcome() else ()
+        return self._decision.client_ids if self.get_outcome() else ()
 
     def compute_manifest_redundancy(self, domains: dict[int, str]) -> int:
         """Return how many domains can be lost with every file left. domains omits bad nodes."""
@@ -130,7 +131,8 @@ class Leader:
     def advance_generation(self, now: float, job_conflict: str) -> LeaderDecision:
         self._observe_commit(now)
         self._observe_storage(now)
-        self._keep_served_outcome()
+        if self.group is None:
+            self._decision.keep_served_outcome(self.record)
         is_running = bool(self.group and self.group.is_running and not self._outcome)
         self.recorder.advance_clock(now, self.record, is_running)
         decision = LeaderDecision.CONTINUE
@@ -146,7 +148,7 @@ class Leader:
                 self._advance_archive(now)
                 self._write_record(now)
         except StepmarkError as error:
-            self._refuse_launch(str(error))
+            self._fail_launch(str(error))
         if self.group and self.group.is_running:
             ends = decision is not LeaderDecision.CONTINUE or self._outcome is not None
             self._profile_log.record_reports(
@@ -161,10 +163,6 @@ class Leader:
     def _get_committer(self) -> Committer:
         """A group is formed only once the commit of the local snapshots has ended."""
         return self.group.checkpoints if self.group else self.set_commit
-
-    def _allocate_attempt(self) -> int:
-        self._next_attempt += 1
-        return self._next_attempt - 1
 
     def _observe_commit(self, now: float) -> None:
         committed = self._proposer.committed
@@ -182,27 +180,16 @@ class Leader:
         record, registry = self.record, self._context.registry
         self._operations.discard_ended_requests(record)
         is_ending = self._outcome is not None
-        plan = self.drains.update_plan(now, record, self._operations, self._next_attempt, is_ending)
+        plan = self.drains.update_plan(
+            now, record, self._operations, self._attempts.next_number, is_ending
+        )
         self._must_stop, self.draining = plan.must_stop, set(plan.process_ids)
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
         leaving = plan.signalled_nodes if plan.has_deadline else frozenset()
         nodes = self._membership.choose_storage_nodes(record, registry.storage, plan)
-        self._proposer.storage_set = nodes
+        self._proposer.set_storage_set(nodes)
         self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent, leaving)
-
-    def _keep_served_outcome(self) -> None:
-        """A machine that restarts beside serving ones starts no launch, even with a target.
-
-        They may report only after a leader has cleared the outcome.
-        """
-        record = self.record
-        outcome = record.outcome or record.cleared_outcome
-        if outcome is None or self.group or self._outcome or self.get_outcome():
-            return
-        if self._context.config.target is None or is_job_served(self._context, record):
-            self._keep_outcome(outcome)
-            self._is_outcome_kept = True
 
     def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
@@ -220,7 +207,7 @@ class Leader:
             if not diagnosis.stops_job:
                 return LeaderDecision.START_GENERATION
             if diagnosis.cause == "fatal":
-                self._refuse_launch(diagnosis.message)
+                self._fail_launch(diagnosis.message)
             else:
                 self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
             return LeaderDecision.CONTINUE
@@ -252,9 +239,13 @@ class Leader:
                 if is_draining
                 else LeaderDecision.START_GENERATION
             )
-        elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step and not self._must_stop:
+        elif (
+            group.trial.phase is TrialPhase.COMPLETE
+            and record.launch.trial_step
+            and not self._must_stop
+        ):
             context.log_event(
-                "trial", step=self._history.trial_end_step, restored_step=record.trial_step
+                "trial", step=self._history.trial_end_step, restored_step=record.launch.trial_step
             )
             return LeaderDecision.START_GENERATION
         else:
@@ -269,9 +260,9 @@ class Leader:
         """Until that write has committed, the next leader would log this one's end as a failure."""
         if self._context.info.process_id not in self.draining:
             return False
-        has_new_drain = not set(self.drains.plan.drains).issubset(self.record.drains)
+        has_new_drain = not set(self.drains.plan.drains).issubset(self.record.membership.drains)
         is_writing = has_new_drain or self._proposer.pending is not None
-        return is_writing and bool(self.record.failure_log.leader_machine)
+        return is_writing and bool(self.record.diagnostics.failure_log.leader_machine)
 
     def _check_restores(self, now: float, group: RankGroup) -> FailureDiagnosis | None:
         if group.is_running:
@@ -317,7 +308,7 @@ class Leader:
                 now,
                 record,
                 assignments,
-                self._allocate_attempt,
+                self._attempts.allocate_number,
                 failed_steps,
             )
             self.recorder.start_group(assignments)
@@ -330,26 +321,11 @@ class Leader:
         blocking: bool = False,
     ) -> None:
         reached_step = self.recorder.reached_step if state == "stopped" else 0
-        self._end_launch(Outcome(state, message, blocking, reached_step=reached_step))
+        outcome = Outcome(state, message, blocking, reached_step=reached_step)
+        self._decision.end_launch(self.record, outcome)
 
-    def _refuse_launch(self, message: str) -> None:
-        """Until its ranks have restored their states, a launch fails without failing the job."""
-        previous = self.record.outcome or self.record.cleared_outcome
-        if previous and not (self.group and self.group.is_running):
-            self._keep_outcome(replace(previous, refusal=message))
-        else:
-            self._end_job("failed", message)
-
-    def _keep_outcome(self, previous: Outcome) -> None:
-        self._end_launch(replace(previous, original_launch_ids=previous.get_original_launch_ids()))
-
-    def _end_launch(self, outcome: Outcome) -> None:
-        if not (self._outcome or self.get_outcome()):
-            self._outcome_client_ids = tuple(self._operations.client_ids)
-        launch_ids = list_launcher_ids(self._context)
-        if is_launch_recorded(self._context, self.record):  # Some may be cut off from this leader.
-            launch_ids = tuple(sorted({*launch_ids, *self.record.launch_ids}))
-        self._outcome = self._outcome or replace(outcome, launch_ids=launch_ids)
+    def _fail_launch(self, message: str) -> None:
+        self._decision.fail_launch(self.record, message, bool(self.group and self.group.is_running))
 
     def _list_spares(self) -> list[int]:
         busy = self.draining.union(self.group.assignments if self.group else ())
@@ -385,73 +361,28 @@ class Leader:
 
     def _write_record(self, now: float) -> None:
         """Propose everything that is ready, in one write."""
-        proposer, nodes, group = self._proposer, self._context.registry.get_acceptors(), self.group
+        proposer, nodes = self._proposer, self._context.registry.get_acceptors()
         if proposer.pending:
             return
-        is_stopping = bool(self._must_stop or self._outcome or self.record.outcome)
-        record = self._membership.update_record(self.record, nodes, self.drains.plan, is_stopping)
         self._get_committer().abort_if_stored_on(now, self.drains.drained_nodes)
-        is_ended = bool(self.get_outcome() or self._outcome)
-        outcome = self.get_outcome() or self._release_outcome(now)
-        if outcome != record.outcome:
-            finished = outcome is not None and outcome.state == "finished"
-            if record.cleared_outcome and not self._is_outcome_kept:
-                record = replace(record, archive=reopen_archive(record.archive))
-            record = replace(record, cleared_outcome=None if outcome else record.outcome)
-            record = replace(record, outcome=outcome, finished=finished, running_generation=0)
-            if outcome and outcome.state == "finished":
-                record = mark_variables_declared(record)
-            record = (
-                withdraw_refused_trial(record) if outcome else start_launch(self._context, record)
-            )
-        if not record.checkpoints and self._context.config.workers not in (0, record.world_size):
-            record = replace(record, world_size=self._context.config.workers)
-        if not is_ended:
-            record = self.formation.update_record(update_launch(self._context, record))
-        if group and not is_ended:
-            if record.cleared_outcome and group.is_running:
-                record = replace(record, cleared_outcome=None)
-            updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
-            if updated is not record:
-                record = replace(updated, speeds=self.moves.get_speeds(group))
-                record = mark_variables_declared(record)
-            record = group.trial.update_record(record)
-        elif not is_ended:
-            record = self.set_commit.update_record(now, record, self.storage)
-        if record.cleared_outcome and record.checkpoints != self.record.checkpoints:
-            record = replace(record, cleared_outcome=None)  # That also reopens the archive.
-        if not self._is_restoring():
-            record = self.rewrites.update_record(record)
-        elif group and self.drains.plan.is_pending:
-            record = self.rewrites.update_record(record, group.list_restoring_keys(record))
-        record = self.archive.update_record(record, self.recorder.log.elapsed_seconds)
-        record = self._operations.update_record(record)
-        committer = self._get_committer()
-        record = self.drains.update_record(
-            record,
-            self.storage,
-            [*(group.assignments if group else ()), *self.rewrites.tasks],
-            self.rewrites.list_open_attempts() + committer.list_uploading_attempts(),
-            self._membership.candidates is not None,
+        inputs = WriteInputs(
+            now=now,
+            committed=self.record,
+            nodes=nodes,
+            storage=self.storage,
+            group=self.group,
+            committer=self._get_committer(),
+            outcome=self.get_outcome() or self._release_outcome(now),
+            is_outcome_served=self._decision.is_served,
+            has_ended=bool(self.get_outcome() or self._outcome),
+            is_stopping=bool(self._must_stop or self._outcome or self.record.outcome),
+            is_restoring=self._is_restoring(),
+            is_leader_draining=self._context.info.process_id in self.draining,
+            has_pending_drain=self.drains.plan.is_pending,
+            is_write_required=proposer.needs_write(nodes),
         )
-        has_garbage = self.rewrites.has_garbage or committer.has_garbage
-        is_changed = record is not self.record or self.recorder.needs_write(record)
-        leased_steps = () if outcome else tuple(sorted(self._context.leases.list_steps()))
-        is_changed |= not set(leased_steps).issubset(record.leased_steps)
-        if not (is_changed or has_garbage or proposer.needs_write(nodes)):
-            return
-        is_ending = outcome is not None or self._context.info.process_id in self.draining
-        record = self.recorder.update_record(record, is_ending)
-        record = self.archive.update_version_vector(record)
-        self.rewrites.handle_write_proposed()
-        committer.handle_write_proposed()
-        open_attempts = self.rewrites.list_open_attempts()
-        open_attempts += committer.list_open_attempts() if outcome is None else []
-        record = replace(
-            record, next_attempt=self._next_attempt, open_attempts=tuple(open_attempts)
-        )
-        record = replace(record, timeline=self._encode_timeline(record), leased_steps=leased_steps)
-        proposer.propose_record(update_node_names(record, nodes), nodes)
+        if record := self._writer.create_proposal(inputs):
+            proposer.propose_record(record, nodes)
 
     def _release_outcome(self, now: float) -> Outcome | None:
         return self._outcome and self.evacuation.release_outcome(
@@ -461,25 +392,8 @@ class Leader:
             self.storage,
             self.drains.plan,
             self.rewrites.is_evacuating,
-            bool(self._membership.candidates or self.record.next_voters),
+            bool(self._membership.candidates or self.record.membership.next_voters),
         )
-
-    def _encode_timeline(self, record: ControlRecord) -> bytes:
-        """Include the events that record's commit causes, because no later write may follow."""
-        context, attempt = self._context, self._get_committer().attempt
-        events: dict[str, EventFields] = {}
-        newest = record.get_newest_checkpoint()
-        if (
-            attempt
-            and newest
-            and (newest.generation, newest.attempt) == (self.generation, attempt.number)
-        ):
-            fields = attempt.describe_commit(context.clock.get_monotonic_time())
-            events["commit"] = fields | {"on_demand": self.group is None}
-        if record.outcome and record.outcome != self.record.outcome:
-            events["outcome"] = {"state": record.outcome.get_launch_outcome().state}
-        step = self.group.step if self.group and self.group.is_running else 0
-        return context.events.live_timeline.encode(context.clock.unix_time, step, **events)
 
     def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
         group = self.group

@@ -8,6 +8,7 @@ import random
 from msgspec.structs import replace
 
 from stepmark.coordinator.campaign import Campaign
+from stepmark.coordinator.checkpoint.edits import EDIT_ACTIONS
 from stepmark.coordinator.committed_outcome import CommittedOutcome
 from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
 from stepmark.coordinator.handover import Handover
@@ -70,8 +71,9 @@ class CoordinatorMachine:
             self.registry.bind_job(info.job_id)
         self.other_jobs = OtherJobs(info, self.registry, config.failure_timeout)
         self.context = context = CoordinatorContext(info, config, self.registry)
-        self.proposer = Proposer(info.process_id, config.retry_seconds, context.send)
-        self.proposer.accept_bare_majority = config.accept_bare_majority
+        self.proposer = Proposer(
+            info.process_id, config.retry_seconds, context.send, config.accept_bare_majority
+        )
         self._campaign = Campaign(
             info.process_id,
             priority,
@@ -132,8 +134,11 @@ class CoordinatorMachine:
             case Command(action="read"):
                 self._readers.renew_lease(now, message.client_id)
                 return False
+            case Command() if message.action in EDIT_ACTIONS:
+                if self.leader:
+                    self.leader.queue_edit(message)
             case Command():
-                self._operations.handle_command(now, message, self.leader is not None)
+                self._operations.handle_command(now, message)
         return True
 
     def handle_disconnect(self, process_id: int) -> None:
@@ -148,7 +153,7 @@ class CoordinatorMachine:
         self.other_jobs.remove_silent_processes(now)
         context.leases.remove_expired_leases(now)
         addresses = (report.info.address for report in registry.coordinators.values())
-        proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
+        proposer.set_coordinators((context.info.address, *addresses))
         self._campaign.advance_election(now, self._handover.may_start_election(now, proposer.known))
         proposer.handle_reports(now, registry.get_acceptors())
         if proposer.phase is ProposerPhase.LEADING:
@@ -158,7 +163,6 @@ class CoordinatorMachine:
                 self._term.end_generation()
             else:
                 self._term = None
-            self._operations.discard_edit()
             self._announce_coordinators(now)
             self._committed_outcome.fetch_record(now, registry.get_acceptors())
         proposer.send_messages(now, registry.get_acceptors())
@@ -209,7 +213,7 @@ class CoordinatorMachine:
                 job_id=self.registry.job_id,
                 join_digest=self.context.info.join_digest,
             )
-        holders = leader.storage.resolve_holders(record, record.node_names)
+        holders = leader.storage.resolve_holders(record, record.membership.node_names)
         return RecordReply(
             self.proposer.encode_committed_record(),
             holders,
@@ -268,7 +272,7 @@ class CoordinatorMachine:
             is_leader=self.proposer.is_proven(),
             has_quorum=self._has_quorum(now),
             has_readers=self._readers.has_lease(now),
-            drains=record.drains if record else (),
+            drains=record.membership.drains if record else (),
             coordinators=self.proposer.coordinators,
             counters=counters | context.measurements.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
@@ -319,13 +323,13 @@ class CoordinatorMachine:
     def _observe_clock(self, now: float) -> None:
         tolerance = 2 * self.context.config.heartbeat_seconds
         if self._clock is None:
-            self.registry.start_time = now
+            self.registry.set_start_time(now)
         elif now - self._clock > tolerance:
             self.registry.extend_deadlines(now - self._clock)
             if now - self._clock > self.context.config.failure_timeout / 2:
                 self.proposer.require_proof()
         self._clock = now
-        self.context.clock.unix_time = now + self.context.clock.unix_time_offset
+        self.context.clock.observe_time(now)
 
     def _announce_coordinators(self, now: float) -> None:
         """A restarted node knows only its seed addresses, which may not include the leader's."""
@@ -353,7 +357,9 @@ class CoordinatorMachine:
         self.registry.bind_job(record.job_id)
         if not context.events.generation:
             if is_launch_recorded(context, record):  # The renewals may not have arrived.
-                context.leases.inherit_leases(record.leased_steps, now + READER_TIMEOUT_SECONDS)
+                context.leases.inherit_leases(
+                    record.index.leased_steps, now + READER_TIMEOUT_SECONDS
+                )
             if self._coordinator_count > 1:
                 self._handover.expect_other_coordinators(now)
         return LeaderTerm(context, self._services)

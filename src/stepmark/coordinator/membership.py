@@ -3,8 +3,6 @@
 from collections.abc import Mapping
 from itertools import chain
 
-from msgspec.structs import replace
-
 from stepmark.coordinator.checkpoint.holder_groups import update_holder_groups
 from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.voters import VoterSelection, are_witnesses_useful, choose_witnesses
@@ -35,7 +33,7 @@ class Membership:
             self._absence_times = {}
         unavailable = [
             node
-            for node in record.node_names
+            for node in record.membership.node_names
             if node not in nodes or not nodes[node].disk_is_healthy
         ]
         self._absence_times = {node: self._absence_times.get(node, now) for node in unavailable}
@@ -65,7 +63,7 @@ class Membership:
     def update_record(
         self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan, is_ending: bool
     ) -> ControlRecord:
-        """Apply the next step of a membership change. record must be committed.
+        """Apply the next step of a membership change. record must have the committed members.
 
         Once one node has accepted a joint record, every election may need a quorum of the new
         set. A node that died within the failure timeout still looks live, so an unchanged record
@@ -74,21 +72,20 @@ class Membership:
 
         is_ending: the job stops or has ended, so nodes exit one by one, and keep their votes.
         """
-        if not record.node_locations and _has_overcounted_domains(record, nodes):
-            record = replace(record, parity_count=1)
-        if record.next_voters:
-            return replace(
-                record,
-                voters=record.next_voters,
-                witnesses=record.next_witnesses,
+        if not record.membership.node_locations and _has_overcounted_domains(record, nodes):
+            record = record.replace_membership(parity_count=1)
+        if record.membership.next_voters:
+            return record.replace_membership(
+                voters=record.membership.next_voters,
+                witnesses=record.membership.next_witnesses,
                 next_voters=(),
                 next_witnesses=(),
             )
         eligible = self._list_eligible_nodes(record, nodes, drains)
         if not is_ending:
             record = self._update_coding(record, nodes, eligible, drains)
-        elif (parity_count := update_parity_count(record, ())) < record.parity_count:
-            record = replace(record, parity_count=parity_count)
+        elif (parity_count := update_parity_count(record, ())) < record.membership.parity_count:
+            record = record.replace_membership(parity_count=parity_count)
         previous = self.candidates
         self.candidates = self._choose_members(record, nodes, eligible, drains, is_ending)
         if self.candidates is None:
@@ -96,9 +93,9 @@ class Membership:
         is_stale = self._candidate_version.generation != record.version.generation
         if self.candidates != previous or is_stale:
             self._candidate_version = record.version
-            return replace(record)
-        joint = replace(
-            record, next_voters=self.candidates.voters, next_witnesses=self.candidates.witnesses
+            return record
+        joint = record.replace_membership(
+            next_voters=self.candidates.voters, next_witnesses=self.candidates.witnesses
         )
         votes = {
             node: report.confirmed
@@ -125,11 +122,20 @@ class Membership:
 
         domains = {n: r.info.failure_domain for n, r in eligible.items() if not r.is_witness}
         parity_count = update_parity_count(record, domains.values())
-        node_ids = domains.keys() | filter(keeps_group, chain(*record.holder_groups))
-        groups = update_holder_groups(record.holder_groups, node_ids, get_location, parity_count)
-        if (parity_count, groups) == (record.parity_count, record.holder_groups):
+        node_ids = domains.keys() | filter(keeps_group, chain(*record.membership.holder_groups))
+        groups = update_holder_groups(
+            record.membership.holder_groups, node_ids, get_location, parity_count
+        )
+        if (parity_count, groups) == (
+            record.membership.parity_count,
+            record.membership.holder_groups,
+        ):
             return record
-        return replace(record, parity_count=parity_count, holder_groups=groups)
+        return record.replace_membership(parity_count=parity_count, holder_groups=groups)
+
+    def needs_acknowledgements(self, committed: ControlRecord) -> bool:
+        """Whether no record has been written since the candidates were chosen."""
+        return self.candidates is not None and self._candidate_version == committed.version
 
     def _list_eligible_nodes(
         self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan
@@ -159,7 +165,7 @@ class Membership:
         }
         voters = self._choose_voters(record, nodes, eligible, domains, drains, is_ending)
         expected = eligible.keys() | (self.recently_absent - drains.removed_nodes)
-        witnesses = [node for node in record.witnesses if node in expected]
+        witnesses = [node for node in record.membership.witnesses if node in expected]
         members = record.get_members()
         witnesses += sorted(n for n, r in eligible.items() if r.is_witness and n not in members)
         chosen = Electorate(voters, tuple(choose_witnesses(witnesses, domains.__getitem__)))
@@ -197,7 +203,7 @@ class Membership:
 
 def _has_overcounted_domains(record: ControlRecord, nodes: LiveNodes) -> bool:
     """Before format 4, each command on a host was a domain, which may have raised the parity."""
-    voters = {*record.voters, *record.next_voters}
+    voters = {*record.voters, *record.membership.next_voters}
     hosts = {record.get_location(voter).machine.partition(":")[0] for voter in voters}
     domains = {report.info.failure_domain for report in nodes.values()}
     return len(hosts) < min(5, len(voters)) and not hosts.isdisjoint(domains)

@@ -1,7 +1,6 @@
 """Operator requests. Every coordinator keeps them, so that they survive a failover.
 
-A request ends with its launch, also in a coordinator that outlives the launch. Only the leader
-keeps an edit of the checkpoints, and only during its term.
+A request ends with its launch, also in a coordinator that outlives the launch.
 """
 
 import math
@@ -13,11 +12,8 @@ from msgspec.structs import replace
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.control import Command, CoordinatorReport
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord, Drain, Outcome
+from stepmark.quorum.record import ControlRecord, Drain
 
-EDIT_ACTIONS = ("pin", "unpin", "rollback")
-MAX_RECORDED_EDITS = 32
-"""A command finds its edit in the record unless this many follow within one of its polls."""
 MAX_CLIENT_IDS = 32
 
 
@@ -40,7 +36,6 @@ class Operations:
         """When each stop or unforced drain last arrived."""
         self._first_times: dict[_Request, float] = {}
         """When each request first arrived."""
-        self._edit: Command | None = None
 
     @property
     def stop_requested(self) -> bool:
@@ -51,10 +46,7 @@ class Operations:
         """A checkpoint is due until one at or after this step has committed."""
         return max((command.step for command, _ in self._list_requests("checkpoint")), default=0)
 
-    def handle_command(self, now: float, command: Command, is_leader: bool) -> None:
-        if command.action in EDIT_ACTIONS:
-            self._edit = command if is_leader else None
-            return
+    def handle_command(self, now: float, command: Command) -> None:
         if command.client_id and command.client_id not in self.client_ids:
             self.client_ids.append(command.client_id)
         accepted = (report.accepted.generation for report in self._registry.storage.values())
@@ -88,13 +80,10 @@ class Operations:
                 self._requests.pop(request, None)
 
     def discard_ended_requests(self, record: ControlRecord) -> None:
-        first = record.launch_generation
+        first = record.launch.first_generation
         self._requests = {
             request: last for request, last in self._requests.items() if last >= first
         }
-
-    def discard_edit(self) -> None:
-        self._edit = None
 
     def list_drains(self, start_time: float = -math.inf) -> list[Drain]:
         """Return those that first arrived after start_time."""
@@ -104,55 +93,8 @@ class Operations:
             if self._first_times[request] > start_time
         ]
 
-    def update_record(self, record: ControlRecord) -> ControlRecord:
-        """Apply the queued edit of the checkpoints. The caller must propose the result.
-
-        An edit applies only directly after the one that its sender saw last. So a delayed or
-        repeated message cannot undo an edit that another command has reported as committed.
-        """
-        edit, self._edit = self._edit, None
-        if edit is None or edit.previous_edit_id != record.get_last_edit_id():
-            return record
-        steps = [checkpoint.step for checkpoint in record.checkpoints]
-        if edit.step not in steps or edit.edit_id in record.edit_ids:
-            return record
-        index = steps.index(edit.step)
-        if edit.action != "rollback":
-            checkpoints = list(record.checkpoints)
-            pinned = edit.action == "pin"
-            is_milestone = pinned and checkpoints[index].is_milestone
-            checkpoints[index] = replace(
-                checkpoints[index], pinned=pinned, is_milestone=is_milestone
-            )
-            record = replace(record, checkpoints=tuple(checkpoints))
-        elif record.outcome and steps[-1] == edit.newest_step:
-            record = _roll_back(record, index, record.outcome)
-        else:
-            return record
-        return replace(record, edit_ids=(*record.edit_ids, edit.edit_id)[-MAX_RECORDED_EDITS:])
-
     def _list_requests(self, *actions: str) -> list[_Request]:
         return [request for request in self._requests if request.command.action in actions]
 
     def _list_processes(self) -> list[NodeInfo]:
         return [self._info, *self._registry.list_processes()]
-
-
-def _roll_back(record: ControlRecord, index: int, outcome: Outcome) -> ControlRecord:
-    target = record.checkpoints[index]
-    rollbacks = (*record.archive.rollbacks, (record.version.sequence, target.step))
-    is_ahead = (record.archive.step or 0) > target.step
-    return replace(
-        record.truncate_history(target.step),
-        archive=replace(
-            record.archive,
-            step=None if is_ahead else record.archive.step,
-            elapsed_seconds=-math.inf,
-            rollbacks=rollbacks,
-            confirmed_urls=(),
-        ),
-        finished=False,
-        cleared_outcome=None,
-        running_generation=0,
-        outcome=Outcome("stopped", f"rolled back to step {target.step}", False, outcome.launch_ids),
-    )

@@ -133,8 +133,8 @@ class Registry:
         return [report for report in self.duplicates.values() if not self._may_be_restart(report)]
 
     def set_known_record(self, record: ControlRecord) -> None:
-        self._record, self.node_names = record, record.node_names
-        self.named_witnesses = record.witnesses + record.next_witnesses
+        self._record, self.node_names = record, record.membership.node_names
+        self.named_witnesses = record.membership.witnesses + record.membership.next_witnesses
         for nodes in (self.storage, self.witnesses):
             for report in [report for report in nodes.values() if is_replaced(record, report)]:
                 self.duplicates[report.info.process_id] = nodes.pop(report.node_id)

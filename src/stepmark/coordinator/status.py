@@ -50,7 +50,7 @@ def add_leader_status(
         checkpoint_interval_seconds=intervals.checkpoint_seconds if intervals else None,
         snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
         redundancy=_compute_redundancy(context, leader),
-        parity_count=leader.record.parity_count,
+        parity_count=leader.record.membership.parity_count,
         fragments_per_domain=leader.storage.tolerance.fragments_per_domain,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         refused_spares=_describe_refused_spares(context, leader),
@@ -187,9 +187,9 @@ def _list_ended_launch_ids(context: CoordinatorContext, leader: Leader) -> tuple
 
 def _describe_shrunken_voters(record: ControlRecord) -> str:
     """Machines that left one by one may look like a part of the stopped job."""
-    if record.finished or len(record.voters) > 2 * min(2, record.parity_count):
+    if record.finished or len(record.voters) > 2 * min(2, record.membership.parity_count):
         return ""
-    names = join_names(record.node_names[voter] for voter in record.voters)
+    names = join_names(record.membership.node_names[voter] for voter in record.voters)
     return f"only {names} still vote, so the job survives the loss of just one of them"
 
 
@@ -201,7 +201,7 @@ def _describe_repair(leader: Leader) -> str:
 def _describe_archive_problem(leader: Leader) -> str:
     if error := leader.archive.get_error():
         return f"cannot archive: {error}"
-    count = leader.record.skipped_milestone_count
+    count = leader.record.index.skipped_milestone_count
     return f"the storage nodes had no room for {format_count(count, 'milestone')}" if count else ""
 
 

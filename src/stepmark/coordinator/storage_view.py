@@ -34,7 +34,7 @@ class StorageView:
         inputs = (
             registry.storage_revision,
             self._tolerance,
-            record.holder_groups,
+            record.membership.holder_groups,
             draining,
             slow_machines,
             spares,
@@ -51,7 +51,7 @@ class StorageView:
             self._map = StorageMap(
                 registry.storage,
                 draining,
-                record.parity_count,
+                record.membership.parity_count,
                 self._context.config.data_fragments,
                 slow_machines,
                 registry.unreliable_nodes,
@@ -59,7 +59,7 @@ class StorageView:
                 weights,
                 abort_count,
                 self._tolerance.fragments_per_domain,
-                record.holder_groups,
+                record.membership.holder_groups,
             )
         return self._map
 

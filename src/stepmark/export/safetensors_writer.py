@@ -55,7 +55,7 @@ def export_checkpoint(
         workers=len(checkpoint.parts),
         unix_time=checkpoint.unix_time,
         ranks=exported,
-        lost_variables=reader.record.lost_variables,
+        lost_variables=reader.record.diagnostics.lost_variables,
     )
     directory.write(MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
     names = {MANIFEST_NAME, *(f.name for e in exported for f in (e.state, e.output) if f)}

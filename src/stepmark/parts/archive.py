@@ -11,8 +11,6 @@ from contextlib import suppress
 from itertools import islice
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.download import allocate_buffer
@@ -202,7 +200,9 @@ def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
         while True:
             checkpoint = find_checkpoint(newest, step)
             record = drop_later_outcome(newest, checkpoint.step)
-            record = replace(record.truncate_history(checkpoint.step), checkpoints=(checkpoint,))
+            record = record.truncate_history(checkpoint.step).replace_index(
+                checkpoints=(checkpoint,)
+            )
             try:
                 sizes = archive.directory.list_sizes(OBJECT_DIRECTORY)
                 archive.check_sizes(record.iterate_objects(), sizes)

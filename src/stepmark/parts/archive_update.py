@@ -57,7 +57,7 @@ from stepmark.quorum.record import (
 
 KEPT_CHECKPOINTS = 2
 """Apart from milestones. A command that is reading the newest has one interval to finish."""
-_EMPTY_RECORD = ControlRecord(job_id=0, version=NO_VERSION, world_size=0, voters=())
+_EMPTY_RECORD = ControlRecord(job_id=0, version=NO_VERSION)
 logger = logging.getLogger(__name__)
 
 
@@ -148,7 +148,7 @@ class ArchiveUpdate:
         intact = {stored.digest: stored.archive_suffix for stored in addition.iterate_objects()}
         suffixes = {get_file_name(stored): intact[stored.digest] for stored in work.damaged_files}
         repaired = (_replace_files(checkpoint, suffixes) for checkpoint in base.checkpoints)
-        record = _merge_records(replace(base, checkpoints=tuple(repaired)), addition)
+        record = _merge_records(base.replace_index(checkpoints=tuple(repaired)), addition)
         files = self._directory.list_sizes(OBJECT_DIRECTORY)
         self._report_progress()
         required = record.truncate_history(addition.checkpoints[0].step).iterate_output_objects()
@@ -313,7 +313,7 @@ def _replace_files(checkpoint: Checkpoint, suffixes: Mapping[str, str]) -> Check
     }
     if not replacements:
         return checkpoint
-    record = replace(_EMPTY_RECORD, checkpoints=(checkpoint,))
+    record = _EMPTY_RECORD.replace_index(checkpoints=(checkpoint,))
     return record.replace_objects(replacements).checkpoints[0]
 
 
@@ -331,4 +331,4 @@ def _merge_records(base: ControlRecord, addition: ControlRecord) -> ControlRecor
     for rank, part in enumerate(kept[-1].parts):
         if sum(segment.size for segment in outputs.get(rank, ())) != part.output_size:
             raise CorruptionError(f"the archived output of rank {rank} changed during the copy")
-    return replace(addition, checkpoints=tuple(kept), outputs=outputs)
+    return addition.replace_index(checkpoints=tuple(kept), outputs=outputs)

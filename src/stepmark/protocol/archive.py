@@ -12,6 +12,9 @@ from stepmark.quorum.record import (
     ArchiveState,
     Checkpoint,
     ControlRecord,
+    DiagnosticsSection,
+    IndexSection,
+    LaunchSection,
     ObjectKey,
     Outcome,
     OutputSegment,
@@ -166,7 +169,7 @@ def describe_untracked_history(url: str) -> str:
 
 def drop_later_outcome(record: ControlRecord, step: int) -> ControlRecord:
     """As after a rollback, a failed replay check does not block a step before the newest."""
-    return replace(record, outcome=None) if step < record.get_committed_step() else record
+    return record.replace_launch(outcome=None) if step < record.get_committed_step() else record
 
 
 def create_archive_record(
@@ -177,27 +180,32 @@ def create_archive_record(
     if (outcome := source.outcome) and not outcome.blocking:
         # The text of the job's exception may hold secrets.
         outcome = Outcome(outcome.state) if is_newest else None
-    options = source.launch_options  # A resume inherits two of them.
+    options = source.launch.options  # A resume inherits two of them.
     return ControlRecord(
         job_id=source.job_id,
         version=source.version,
-        world_size=source.world_size,
-        voters=(),
-        checkpoints=(checkpoint,),
-        outputs=outputs,
-        environment=source.environment,
-        input_fingerprint=source.input_fingerprint,
-        input_step=source.input_step,
-        finished=source.finished and is_newest,
-        outcome=outcome and replace(outcome, refusal=""),
-        lost_variables=source.lost_variables,
-        launch_options=options
-        and LaunchOptions(
-            milestone_steps=options.milestone_steps, keep_checkpoints=options.keep_checkpoints
+        launch=LaunchSection(
+            world_size=source.world_size,
+            finished=source.finished and is_newest,
+            outcome=outcome and replace(outcome, refusal=""),
+            options=options
+            and LaunchOptions(
+                milestone_steps=options.milestone_steps, keep_checkpoints=options.keep_checkpoints
+            ),
         ),
-        failure_log=source.failure_log,
-        timeline=source.timeline,
-        archive=ArchiveState(
-            rollbacks=source.archive.rollbacks, version_vector=source.archive.version_vector
+        index=IndexSection(
+            checkpoints=(checkpoint,),
+            outputs=outputs,
+            environment=source.index.environment,
+            input_fingerprint=source.index.input_fingerprint,
+            input_step=source.index.input_step,
+            archive=ArchiveState(
+                rollbacks=source.archive.rollbacks, version_vector=source.archive.version_vector
+            ),
+        ),
+        diagnostics=DiagnosticsSection(
+            lost_variables=source.diagnostics.lost_variables,
+            failure_log=source.diagnostics.failure_log,
+            timeline=source.diagnostics.timeline,
         ),
     )

@@ -179,7 +179,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
         is_abandoned = state.is_final and bool(state.final_error)
         age_seconds = None if state.step is None else unix_time - state.unix_time
         error = state.final_error if is_abandoned else error
-        options = record.launch_options  # Those from an archive have no workers and no URL.
+        options = record.launch.options  # Those from an archive have no workers and no URL.
         is_active = not (options and options.workers) or bool(options.archive_destination)
         named_code = newest.named_code if (newest := record.get_newest_checkpoint()) else ()
         archive = ArchiveStatus(
@@ -188,7 +188,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
         return replace(
             self,
             archive=archive if state.url else None,
-            skipped_milestone_count=record.skipped_milestone_count,
+            skipped_milestone_count=record.index.skipped_milestone_count,
         )
 
     def add_variables(self, record: ControlRecord) -> "JobStatus":
@@ -198,7 +198,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
             self,
             unsaved_variables=checkpoint.unsaved_variables if checkpoint else (),
             process_local=checkpoint.process_local if checkpoint else (),
-            lost_variables=record.lost_variables,
+            lost_variables=record.diagnostics.lost_variables,
         )
 
 

@@ -1,16 +1,18 @@
 """The wrapper of every stored structure: magic, format version, length, checksum, MessagePack."""
 
 import struct
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 import xxhash
 
 from stepmark.errors import CorruptionError, StepmarkError
+from stepmark.quorum.compat.records import FIRST_VERSION_WITH_SECTIONS, decode_flat_record
+from stepmark.quorum.record import ControlRecord
 
 MAGIC = b"STEPMARK"
-FORMAT_VERSION = 5
-"""Each version only adds fields with defaults, so one decoder reads them all."""
+FORMAT_VERSION = 6
+"""Apart from the record's sections in version 6, each version only adds fields with defaults."""
 _PREFIX = struct.Struct("<8sII")
 _CHECKSUM_BYTES = 8
 ValueT = TypeVar("ValueT")
@@ -36,7 +38,10 @@ def decode_envelope(data: bytes, value_type: type[ValueT]) -> ValueT:
             f"{value_type.__name__} has format version {version}; "
             f"this release reads versions 1 to {FORMAT_VERSION}"
         )
+    body = data[_PREFIX.size : end]
     try:
-        return msgspec.msgpack.decode(data[_PREFIX.size : end], type=value_type)
+        if value_type is ControlRecord and version < FIRST_VERSION_WITH_SECTIONS:
+            return cast(ValueT, decode_flat_record(body))
+        return msgspec.msgpack.decode(body, type=value_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise CorruptionError(f"{value_type.__name__} is malformed: {error}") from error

@@ -23,7 +23,7 @@ def find_successors(
 
 def has_other_name(record: ControlRecord, report: StorageReport) -> bool:
     """Whether record names another node for the identity of report. That delays a confirmation."""
-    name = record.node_names.get(report.node_id, report.info.name)
+    name = record.membership.node_names.get(report.node_id, report.info.name)
     return name.removeprefix(FORMER_NAME_PREFIX) != report.info.name
 
 
@@ -62,12 +62,12 @@ def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport])
         else record.get_location(node)
         for node in names
     }
-    return replace(record, node_names=names, node_locations=locations)
+    return record.replace_membership(node_names=names, node_locations=locations)
 
 
 def _get_absent_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> dict[int, str]:
     """Once a known disk appears under another name, an absent one may have moved too."""
-    names = record.node_names
+    names = record.membership.node_names
     absent_names = {node: name for node, name in names.items() if node not in nodes}
     if all(nodes[node].info.name == name for node, name in names.items() if node in nodes):
         return absent_names

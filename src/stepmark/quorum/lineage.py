@@ -34,9 +34,11 @@ class Lineage(NamedTuple):
         """Whether a later launch wrote all that follows record and its pending successor."""
         writers = create_lineage(record).writers
         # A write-back, or a write by a launcher that is not yet recorded, may follow the restart.
-        if not (record.next_attempt and writers and writers[0][0] in record.launch_ids):
+        if not (
+            record.index.next_attempt and writers and writers[0][0] in record.launch.launch_ids
+        ):
             return False
-        sequences = [sequence for key, sequence in self.writers if key in record.launch_ids]
+        sequences = [sequence for key, sequence in self.writers if key in record.launch.launch_ids]
         return (
             self.launch_generation > record.version.generation
             and bool(sequences)
@@ -67,4 +69,4 @@ def create_lineage(record: ControlRecord, max_writers: int | None = MAX_WRITERS)
     writers.sort(key=lambda writer: writer[1], reverse=True)
     newest = tuple(writers[:max_writers])
     is_truncated = len(newest) < len(writers)
-    return Lineage(record.version.sequence, newest, record.launch_generation, is_truncated)
+    return Lineage(record.version.sequence, newest, record.launch.first_generation, is_truncated)

@@ -8,7 +8,7 @@ A record with new manifest files is *staged*: no node is sent it until those fil
 """
 
 import enum
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -56,7 +56,11 @@ class ProposerPhase(enum.Enum):
 
 class Proposer:
     def __init__(
-        self, coordinator_id: int, retry_seconds: float, send: Callable[[int, object], None]
+        self,
+        coordinator_id: int,
+        retry_seconds: float,
+        send: Callable[[int, object], None],
+        accept_bare_majority: bool = False,
     ) -> None:
         self.phase = ProposerPhase.STANDBY
         self.generation = 0
@@ -72,7 +76,7 @@ class Proposer:
         """It has led, and has not resigned since. It may be starting its next generation."""
         self.minimum_sequence = 0
         """The highest commit that an agent has seen. An election may not end below it."""
-        self.accept_bare_majority = False
+        self.accept_bare_majority = accept_bare_majority
         self.coordinators: tuple[Address, ...] = ()
         self.storage_set = StorageSet({})
         """The leader keeps it current."""
@@ -108,6 +112,19 @@ class Proposer:
         self._writes_sent: dict[int, tuple[float, Version]] = {}
         """By process id: when its retry interval began, and what it had accepted then."""
         self._directives_sent: dict[int, tuple[float, StorageDirective]] = {}
+
+    def set_initial_record(self, record: ControlRecord | None) -> None:
+        """Call it only while no node holds a job. The next election creates one from record."""
+        self.known = record
+
+    def set_minimum_sequence(self, sequence: int) -> None:
+        self.minimum_sequence = sequence
+
+    def set_coordinators(self, addresses: Iterable[Address]) -> None:
+        self.coordinators = tuple(sorted(set(addresses)))
+
+    def set_storage_set(self, storage_set: StorageSet) -> None:
+        self.storage_set = storage_set
 
     def handle_content(self, content: RecordContent) -> None:
         if self.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING):
@@ -148,7 +165,7 @@ class Proposer:
     def observe_disks(self, nodes: LiveNodes) -> None:
         """nodes are all live nodes. The write-back overwrites the evidence that it relies on."""
         self._wiped_members = set()
-        if self.known and (self.known.witnesses or self.known.next_witnesses):
+        if self.known and (self.known.membership.witnesses or self.known.membership.next_witnesses):
             self._wiped_members = find_wiped_members(self.known, nodes)
         if self.known is None:
             self._shutdown_quorum = set()
@@ -379,7 +396,7 @@ class Proposer:
     def _write_back(self, record: ControlRecord, nodes: LiveNodes) -> None:
         self.phase = ProposerPhase.WRITING_BACK
         version = Version(self.generation, record.version.sequence)
-        record = replace(record, version=version, next_attempt=0, open_attempts=())
+        record = replace(record, version=version).replace_index(next_attempt=0, open_attempts=())
         self._start_write(self.catalog.resolve_record(record), nodes)
         self._release_write(nodes, updates_storage_nodes=False)
 
@@ -405,11 +422,10 @@ class Proposer:
         record, self._staged_storage = self.pending, None
         node_ids = self.storage_set.list_nodes(record)
         if updates_storage_nodes and self.committed and node_ids != record.storage_nodes:
-            record = replace(
-                record,
-                storage_nodes=node_ids,
-                node_names=self.committed.node_names | record.node_names,
-                node_locations=self.committed.node_locations | record.node_locations,
+            record = replace(record, storage_nodes=node_ids).replace_membership(
+                node_names=self.committed.membership.node_names | record.membership.node_names,
+                node_locations=self.committed.membership.node_locations
+                | record.membership.node_locations,
             )
             record = update_node_names(record, nodes)
         base, base_version = self._encoded_record, self._encoded_version

@@ -16,7 +16,6 @@ from typing import Literal, NamedTuple, Self
 from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
-from stepmark.arguments import digest_arguments
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.file_lists import FileList
@@ -309,135 +308,174 @@ class CatalogReference(Struct, frozen=True, array_like=True):
     """Of the newest checkpoint. It helps to detect a disk from a copy of the job."""
 
 
-class ControlRecord(Struct, frozen=True, omit_defaults=True):
-    job_id: int
-    version: Version
-    world_size: int
-    voters: tuple[int, ...]
+class MembershipSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
+    """The nodes that vote and store."""
+
+    voters: tuple[int, ...] = ()
     next_voters: tuple[int, ...] = ()
     """Not empty during a membership change, which needs a quorum of both sets."""
-    node_names: dict[int, str] = field(default_factory=dict)
-    parity_count: int = 1
-    checkpoints: tuple[Checkpoint, ...] = ()
-    outputs: dict[int, tuple[OutputSegment, ...]] = field(default_factory=dict)
-    environment: dict[str, str] = field(default_factory=dict)
-    input_fingerprint: dict[str, str] = field(default_factory=dict)
-    next_attempt: int = 0
-    open_attempts: tuple[int, ...] = ()
-    archive_url: str | None = None
-    finished: bool = False
-    """Every rank's function has returned after the newest checkpoint."""
-    outcome: Outcome | None = None
-    cleared_outcome: Outcome | None = None
-    """Of the previous launch, until the ranks of the newest one have restored their states."""
-    trial_step: int | None = None
-    """The step from which the trial restore resumed, once there has been one."""
-    running_generation: int = 0
-    """The only generation whose local snapshots may be committed. 0 after a planned end."""
-    failure_count: int = 0
-    machine_loss_count: int = 0
-    """Of the failures that ended a running generation, those that lost a rank's memory."""
     witnesses: tuple[int, ...] = ()
     next_witnesses: tuple[int, ...] = ()
-    speeds: Speeds = field(default_factory=Speeds)
-    launch_generation: int = 0
+    parity_count: int = 1
+    holder_groups: tuple[tuple[int, ...], ...] = ()
+    """Disjoint sets of storage nodes, each for whole objects. Empty if all nodes form one set."""
+    node_names: dict[int, str] = field(default_factory=dict)
+    node_locations: dict[int, Location] = field(default_factory=dict)
+    """Where each node of node_names has last reported from."""
+    drains: tuple[Drain, ...] = ()
+
+
+class LaunchSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
+    """The newest launch: what it has fixed, and how it has ended."""
+
+    world_size: int = 0
+    first_generation: int = 0
     """The first generation of the newest launch."""
     launch_ids: tuple[int, ...] = ()
     """Of the launchers that take part in it."""
     allowed_changes: tuple[str, ...] = ()
     """Its arguments of --allow-change. A survivor of an earlier launch may have others."""
-    lost_variables: tuple[LostVariable, ...] = ()
-    failure_log: FailureLog = field(default_factory=FailureLog)
-    input_step: int = -1
-    """The checkpoints from this step on are known to have input_fingerprint."""
-    timeline: bytes = b""
-    """For reports. It is encoded, so no content of it can make the record unreadable."""
-    archive: ArchiveState = field(default_factory=ArchiveState)
-    skipped_milestone_count: int = 0
-    """The milestones that were not retained, because the storage nodes had no room."""
-    node_locations: dict[int, Location] = field(default_factory=dict)
-    """Where each node of node_names has last reported from."""
-    drains: tuple[Drain, ...] = ()
-    edit_ids: tuple[int, ...] = ()
-    """Of the newest pins, unpins and rollbacks, in their order."""
-    launch_options: LaunchOptions | None = None
+    options: LaunchOptions | None = None
     """Of the newest launch that has fixed its options."""
-    launch_environment: dict[str, str] | None = None
+    environment: dict[str, str] | None = None
     """The fingerprints of the newest launch. None until it has fixed them and its options."""
-    launch_file_lists: dict[str, FileList] = field(default_factory=dict)
+    file_lists: dict[str, FileList] = field(default_factory=dict)
     """Of the datasets that the newest launch has opened."""
-    member_process_ids: dict[int, int] = field(default_factory=dict)
-    """For each member, the only process that may vote as a confirmed one."""
-    leased_steps: tuple[int, ...] = ()
-    """Of the checkpoints that commands are reading, for a coordinator that restarts."""
+    running_generation: int = 0
+    """The only generation whose local snapshots may be committed. 0 after a planned end."""
+    trial_step: int | None = None
+    """The step from which the trial restore resumed, once there has been one."""
+    finished: bool = False
+    """Every rank's function has returned after the newest checkpoint."""
+    outcome: Outcome | None = None
+    cleared_outcome: Outcome | None = None
+    """Of the previous launch, until the ranks of the newest one have restored their states."""
+
+
+class IndexSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
+    """The objects that the job retains, the attempts that may add some, and its archive."""
+
+    checkpoints: tuple[Checkpoint, ...] = ()
+    outputs: dict[int, tuple[OutputSegment, ...]] = field(default_factory=dict)
     accepted_lost_keys: tuple[ObjectKey, ...] = ()
     """Of the output segments whose loss --accept-lost-output has accepted."""
+    environment: dict[str, str] = field(default_factory=dict)
+    input_fingerprint: dict[str, str] = field(default_factory=dict)
+    input_step: int = 0
+    """The checkpoints from this step on are known to have input_fingerprint."""
+    next_attempt: int = 0
+    open_attempts: tuple[int, ...] = ()
+    leased_steps: tuple[int, ...] = ()
+    """Of the checkpoints that commands are reading, for a coordinator that restarts."""
+    edit_ids: tuple[int, ...] = ()
+    """Of the newest pins, unpins and rollbacks, in their order."""
+    skipped_milestone_count: int = 0
+    """The milestones that were not retained, because the storage nodes had no room."""
+    archive: ArchiveState = field(default_factory=ArchiveState)
+    archive_url: str | None = None
+
+
+class DiagnosticsSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
+    """The job's failures and speeds. They affect scheduling, but never a result."""
+
+    failure_log: FailureLog = field(default_factory=FailureLog)
+    failure_count: int = 0
+    machine_loss_count: int = 0
+    """Of the failures that ended a running generation, those that lost a rank's memory."""
+    speeds: Speeds = field(default_factory=Speeds)
+    timeline: bytes = b""
+    """For reports. It is encoded, so no content of it can make the record unreadable."""
+    lost_variables: tuple[LostVariable, ...] = ()
+
+
+class ControlRecord(Struct, frozen=True, omit_defaults=True):
+    """Each section has one writer in coordinator/writers. The Proposer writes the other fields."""
+
+    job_id: int
+    version: Version
+    membership: MembershipSection = field(default_factory=MembershipSection)
+    launch: LaunchSection = field(default_factory=LaunchSection)
+    index: IndexSection = field(default_factory=IndexSection)
+    diagnostics: DiagnosticsSection = field(default_factory=DiagnosticsSection)
+    member_process_ids: dict[int, int] = field(default_factory=dict)
+    """For each member, the only process that may vote as a confirmed one."""
     storage_nodes: tuple[int, ...] = ()
     """All of them, with or without a vote. A majority has synced every file of the catalog."""
-    holder_groups: tuple[tuple[int, ...], ...] = ()
-    """Disjoint sets of storage nodes, each for whole objects. Empty if all nodes form one set."""
     catalog: CatalogReference | None = None
     """Only in the replicated form. That has no outputs, and of the checkpoints only the newest,
     without its parts. quorum/manifests/catalog.py converts between the forms.
     """
 
-    def __post_init__(self) -> None:
-        """Convert a record of a format before version 4."""
-        if self._has_time_of_other_archive():
-            archive = replace(self.archive, unix_time=0.0, published_sequence=0)
-            force_setattr(self, "archive", archive)
-        if "args" in self.environment:
-            self.environment["args"] = digest_arguments(self.environment["args"])
-        if self.input_step < 0:  # The input is fixed within a generation.
-            generation = self.checkpoints[-1].generation if self.checkpoints else None
-            steps = [c.step for c in self.checkpoints if c.generation == generation] or [0]
-            # An archive or a rollback may have dropped the checkpoints of a later generation.
-            is_older = generation not in (None, self.version.generation)
-            force_setattr(self, "input_step", steps[-1] + 1 if is_older else steps[0])
-        if self.environment and self.checkpoints and not self.checkpoints[0].environment:
-            force_setattr(self, "checkpoints", tuple(map(self._add_fingerprints, self.checkpoints)))
+    @property
+    def voters(self) -> tuple[int, ...]:
+        return self.membership.voters
 
-    def _has_time_of_other_archive(self) -> bool:
-        """If the last copy followed the last rollback, only a new URL has cleared archive.step."""
-        state = self.archive
-        if state.step is not None or not (state.rollbacks and state.unix_time):
-            return False
-        _, target_step = state.rollbacks[-1]
-        return state.unix_time in (c.unix_time for c in self.checkpoints if c.step > target_step)
+    @property
+    def world_size(self) -> int:
+        return self.launch.world_size
 
-    def _add_fingerprints(self, checkpoint: Checkpoint) -> Checkpoint:
-        has_input = checkpoint.step >= self.input_step
-        return replace(
-            checkpoint,
-            environment=checkpoint.environment or self.environment,
-            input_fingerprint=self.input_fingerprint if has_input else checkpoint.input_fingerprint,
-        )
+    @property
+    def finished(self) -> bool:
+        return self.launch.finished
+
+    @property
+    def outcome(self) -> Outcome | None:
+        return self.launch.outcome
+
+    @property
+    def checkpoints(self) -> tuple[Checkpoint, ...]:
+        return self.index.checkpoints
+
+    @property
+    def outputs(self) -> dict[int, tuple[OutputSegment, ...]]:
+        return self.index.outputs
+
+    @property
+    def archive(self) -> ArchiveState:
+        return self.index.archive
+
+    def replace_membership(self, **changes: object) -> Self:
+        return replace(self, membership=replace(self.membership, **changes))
+
+    def replace_launch(self, **changes: object) -> Self:
+        return replace(self, launch=replace(self.launch, **changes))
+
+    def replace_index(self, **changes: object) -> Self:
+        return replace(self, index=replace(self.index, **changes))
+
+    def replace_diagnostics(self, **changes: object) -> Self:
+        return replace(self, diagnostics=replace(self.diagnostics, **changes))
 
     def get_keep_count(self) -> int:
         """Return --keep-checkpoints. Before version 4, only the retained checkpoints show it."""
-        if self.launch_options and self.launch_options.keep_checkpoints:
-            return self.launch_options.keep_checkpoints
+        if self.launch.options and self.launch.options.keep_checkpoints:
+            return self.launch.options.keep_checkpoints
         count = sum(not (c.pinned or c.is_milestone) for c in self.checkpoints)
         return min(max(MIN_KEEP_COUNT, count), MAX_KEEP_COUNT)
 
     def list_electorates(self) -> list[Electorate]:
-        current = Electorate(self.voters, self.witnesses)
-        if not self.next_voters:
+        current = Electorate(self.voters, self.membership.witnesses)
+        if not self.membership.next_voters:
             return [current]
-        return [current, Electorate(self.next_voters, self.next_witnesses)]
+        return [current, Electorate(self.membership.next_voters, self.membership.next_witnesses)]
 
     def get_members(self) -> set[int]:
-        return {*self.voters, *self.next_voters, *self.witnesses, *self.next_witnesses}
+        return {
+            *self.voters,
+            *self.membership.next_voters,
+            *self.membership.witnesses,
+            *self.membership.next_witnesses,
+        }
 
     def get_location(self, node_id: int) -> Location:
         """Before format 4, only the node's name tells its machine."""
-        if location := self.node_locations.get(node_id):
+        if location := self.membership.node_locations.get(node_id):
             return location
-        machine = self.node_names[node_id].partition("/")[0]
+        machine = self.membership.node_names[node_id].partition("/")[0]
         return Location(machine, machine)
 
     def get_last_edit_id(self) -> int:
-        return self.edit_ids[-1] if self.edit_ids else 0
+        return self.index.edit_ids[-1] if self.index.edit_ids else 0
 
     def get_newest_checkpoint(self) -> Checkpoint | None:
         return self.checkpoints[-1] if self.checkpoints else None
@@ -445,7 +483,7 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     def get_launch_checkpoint(self) -> Checkpoint | None:
         """Return the newest checkpoint if the newest launch has committed it."""
         newest = self.get_newest_checkpoint()
-        return newest if newest and newest.generation >= self.launch_generation > 0 else None
+        return newest if newest and newest.generation >= self.launch.first_generation > 0 else None
 
     def get_committed_step(self) -> int:
         return self.checkpoints[-1].step if self.checkpoints else 0
@@ -492,7 +530,7 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
         """Whether no later record can name an object of attempt unless this one does."""
         if generation != self.version.generation:
             return generation < self.version.generation
-        return attempt < self.next_attempt and attempt not in self.open_attempts
+        return attempt < self.index.next_attempt and attempt not in self.index.open_attempts
 
     def truncate_history(self, step: int) -> "ControlRecord":
         """Drop the checkpoints after step, and the output that only they include."""
@@ -501,17 +539,17 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
             rank: truncate_output(segments, kept[-1].parts[rank].output_size if kept else 0)
             for rank, segments in self.outputs.items()
         }
-        record = replace(self, checkpoints=kept, outputs=outputs)
+        record = self.replace_index(checkpoints=kept, outputs=outputs)
         return record.adopt_fingerprints(kept[-1]) if kept else record
 
     def adopt_fingerprints(self, checkpoint: Checkpoint) -> "ControlRecord":
         """Return the record with the fingerprints of checkpoint, for a resume from it."""
-        record = replace(self, environment=checkpoint.environment or self.environment)
+        record = self.replace_index(environment=checkpoint.environment or self.index.environment)
         if not (fingerprint := checkpoint.input_fingerprint):
             return record
-        is_same = fingerprint == self.input_fingerprint
-        input_step = min(self.input_step, checkpoint.step) if is_same else checkpoint.step
-        return replace(record, input_fingerprint=fingerprint, input_step=input_step)
+        is_same = fingerprint == self.index.input_fingerprint
+        input_step = min(self.index.input_step, checkpoint.step) if is_same else checkpoint.step
+        return record.replace_index(input_fingerprint=fingerprint, input_step=input_step)
 
     def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "ControlRecord":
         attempts = {(key.generation, key.attempt) for key in replacements}
@@ -526,7 +564,7 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
             )
             for rank, segments in self.outputs.items()
         }
-        return replace(self, checkpoints=checkpoints, outputs=outputs)
+        return self.replace_index(checkpoints=checkpoints, outputs=outputs)
 
 
 def truncate_output(segments: tuple[OutputSegment, ...], size: int) -> tuple[OutputSegment, ...]:

@@ -8,7 +8,7 @@ from stepmark.quorum.record import ControlRecord
 
 def find_wiped_members(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> set[int]:
     """Return the members whose name belongs to a node with a new identity."""
-    names = record.node_names
+    names = record.membership.node_names
     # A known identity under another name is a disk that has moved to that machine.
     taken = {r.info.name for node, r in nodes.items() if names.get(node) in (None, r.info.name)}
     return {node for node in record.get_members() - nodes.keys() if names[node] in taken}
@@ -21,7 +21,7 @@ def find_shutdown_quorum(record: ControlRecord, nodes: Mapping[int, StorageRepor
     commit reached two of their disks, and one old image cannot hide it. The absent voters that were
     not wiped must be too few to form another such majority later, together with one old image.
     """
-    voters = {*record.voters, *record.next_voters} - find_wiped_members(record, nodes)
+    voters = {*record.voters, *record.membership.next_voters} - find_wiped_members(record, nodes)
     absent = voters - nodes.keys()
     reports = [nodes[voter] for voter in voters - absent]
     is_unanimous = all(

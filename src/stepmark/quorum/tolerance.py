@@ -41,7 +41,7 @@ class Tolerance(NamedTuple):
 
 def get_tolerance(record: ControlRecord) -> Tolerance:
     """A domain holds several fragments only if one in each would give a wasteful code."""
-    sizes, parity_count = _count_voters_by_domain(record), record.parity_count
+    sizes, parity_count = _count_voters_by_domain(record), record.membership.parity_count
     if not sizes or len(sizes) >= DATA_PER_PARITY * parity_count:
         return Tolerance(parity_count)
     limit = max(1, parity_count // _count_domain_losses(len(sizes)))
@@ -70,12 +70,14 @@ def update_parity_count(record: ControlRecord, domains: Iterable[str]) -> int:
     domains has the failure domain of each healthy storage node. A rise rewrites every object, so
     the count falls only once the voters are fewer than half of the nodes that raise it.
     """
-    requested_count = record.launch_options.parity_fragments if record.launch_options else None
+    requested_count = record.launch.options.parity_fragments if record.launch.options else None
     voter_count, domain_count = len(record.voters), len(_count_voters_by_domain(record))
     limit = max(RETAINED_PARITY_COUNT, _get_default_parity_count(2 * voter_count, domain_count))
     if requested_count:
         limit = min(requested_count, max(limit, (voter_count - 1) // 2))
-    return max(min(record.parity_count, limit), choose_parity_count(domains, requested_count))
+    return max(
+        min(record.membership.parity_count, limit), choose_parity_count(domains, requested_count)
+    )
 
 
 def _get_default_parity_count(node_count: int, domain_count: int) -> int:

@@ -163,7 +163,7 @@ def _list_acceptor_directories(run_dir: Path) -> list[Path]:
 
 class DiskFragmentSource:
     def __init__(self, run_dir: Path, record: ControlRecord) -> None:
-        self._names = record.node_names
+        self._names = record.membership.node_names
         self._directories = {node: run_dir / name for node, name in self._names.items()}
         # The directories may have been exchanged. One without a state still has its fragments.
         self._directories |= {

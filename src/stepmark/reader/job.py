@@ -99,7 +99,7 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
         .add_variables(record)
         .add_archive(record, time.time())
     )
-    return add_failure_history(status, record.timeline, record.failure_log)
+    return add_failure_history(status, record.diagnostics.timeline, record.diagnostics.failure_log)
 
 
 class Job:
@@ -344,7 +344,7 @@ class Job:
         if record is None:
             if (run_dir / CREATED_NAME).exists():
                 raise CorruptionError(f"no storage node in {run_dir} holds the job any more")
-            record = ControlRecord(job_id=0, version=NO_VERSION, world_size=0, voters=())
+            record = ControlRecord(job_id=0, version=NO_VERSION)
         is_changing = is_running or find_remote_holder(run_dir)
         unproven_step = None if is_changing else find_unproven_step(run_dir, record)
         return CommittedView(record, DiskFragmentSource(run_dir, record), b"", unproven_step)

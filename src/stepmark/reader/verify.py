@@ -77,7 +77,7 @@ def verify_manifests(job: Job) -> list[ManifestHealth]:
     if job.local_dir is None:
         return []
     directories = list_storage_directories(job.local_dir)
-    parity_count, results = job.get_view().record.parity_count, {}
+    parity_count, results = job.get_view().record.membership.parity_count, {}
     for digest in list_manifest_digests(job.local_dir):
         name = f"{MANIFEST_DIRECTORY}/{digest.hex()}"
         lacking = [path for path in directories if read_manifest_file(path, digest) is None]
@@ -161,7 +161,7 @@ def _request_scrub(
     addresses = {node.name: node.address for node in job.get_status().nodes}
     credentials = read_launch_info(run_dir).load_credentials()
     with closing(RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)) as source:
-        names = view.record.node_names
+        names = view.record.membership.node_names
         source.update_holders(Holder(n, name, addresses.get(name)) for n, name in names.items())
         for stored in objects:
             for fragment, node_id in stored.list_fragments():

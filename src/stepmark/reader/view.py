@@ -51,11 +51,13 @@ class CommittedView:
     def is_importing(self) -> bool:
         """Whether some objects are only in the archive that the job is created from."""
         record = self.record
-        return bool(record.archive_url) and not all(o.holders for o in record.iterate_objects())
+        return bool(record.index.archive_url) and not all(
+            o.holders for o in record.iterate_objects()
+        )
 
     def check_imported(self) -> None:
         if self.is_importing():
-            raise UsageError(f"the job has not finished importing {self.record.archive_url}")
+            raise UsageError(f"the job has not finished importing {self.record.index.archive_url}")
 
     def find_checkpoint(self, step: int | None = None) -> Checkpoint:
         if step is None:

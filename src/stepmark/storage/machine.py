@@ -404,7 +404,11 @@ class StorageMachine:
 
     def _find_identities(self, record: ControlRecord) -> NodeIdentities:
         """A known identity under another name is a disk that has moved, and has no predecessor."""
-        names, own_id, own_name = record.node_names, self.acceptor.state.node_id, self._info.name
+        names, own_id, own_name = (
+            record.membership.node_names,
+            self.acceptor.state.node_id,
+            self._info.name,
+        )
         if names.get(own_id, own_name) != own_name:
             return NodeIdentities(own_id)
         predecessors = (node for node in names if names[node] == own_name and node != own_id)

@@ -18,6 +18,6 @@ def find_write_problem(write: WriteRecord) -> str | None:
     node_ids = {*record.get_members(), *record.storage_nodes}
     if record.catalog is None:
         node_ids.update(*(stored.holders for stored in record.iterate_objects()))
-    if unnamed := node_ids - record.node_names.keys():
+    if unnamed := node_ids - record.membership.node_names.keys():
         return f"it has no name for node {min(unnamed):x}"
     return None

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Generic, cast
 
 import msgspec
 
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.transport import handshake
 from stepmark.transport.admission import RETRY_SECONDS, HandshakeLimiter
 from stepmark.transport.framing import MessageT, encode_frame
@@ -250,16 +251,16 @@ class CoordinatorLinks(Generic[MessageT]):
             channel.send(message)
 
     async def _maintain_connection(self, address: Address) -> None:
-        delay = 0.02
+        failure_count = 0
         while True:
             try:
                 channel = await open_channel(address, self._credentials, self._timeout)
             except CONNECTION_ERRORS:
-                delay = min(2 * delay, 1.0)
+                failure_count += 1
             else:
-                delay = 0.02
+                failure_count = 0
                 await self._receive_messages(channel)
-            await asyncio.sleep(delay)
+            await asyncio.sleep(compute_backoff_seconds(0.02, failure_count, max_seconds=1.0))
 
     async def _receive_messages(self, channel: Channel) -> None:
         self._channels.add(channel)

@@ -77,7 +77,7 @@ def test_recovery_before_the_first_commit_refuses_another_dataset(cluster, tmp_p
     target, options = f"{tmp_path}/job.py:train", {"workers": 1, "storage_nodes": 3}
     cluster.start(target, checkpoint_steps=100, **options)
     cluster.wait_for_status(lambda status: status.step == 1)
-    wait_until(lambda: find_committed_record(cluster.run_dir).input_fingerprint)
+    wait_until(lambda: find_committed_record(cluster.run_dir).index.input_fingerprint)
     (tmp_path / "grown").touch()
     assert "the loader differs" in cluster.wait(1).read_log()
     cluster.run(target, **options)  # A new launch of a job without a checkpoint is free.

@@ -112,7 +112,7 @@ def test_worker_machine_keeps_its_witness_while_it_serves(machines, expected_out
     def is_witness_named():
         state = read_state(witness_dir)
         record = state and state.job_id and decode_envelope(state.encoded_record, ControlRecord)
-        return record and record.witnesses
+        return record and record.membership.witnesses
 
     wait_until(is_witness_named, machines.read_logs)
     machines.hold_at(None)

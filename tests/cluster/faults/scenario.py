@@ -94,7 +94,7 @@ class Scenario(Cluster):
         def check_voters():
             states = [read_state(self.run_dir / name) for name in names]
             record = self.read_record()
-            return not record.next_voters and set(record.voters) == {
+            return not record.membership.next_voters and set(record.voters) == {
                 state and state.node_id for state in states
             }
 
@@ -136,7 +136,7 @@ class Scenario(Cluster):
         return result.returncode, json.loads(result.stdout)
 
     def list_fragment_paths(self, stored):
-        names = self.read_record().node_names
+        names = self.read_record().membership.node_names
         return [
             get_fragment_path(self.run_dir / names[node_id], fragment)
             for fragment, node_id in stored.list_fragments()

@@ -30,7 +30,10 @@ def test_job_survives_the_loss_of_a_failure_domain(scenario):
         scenario.wait_for_commits()
         record = scenario.read_record()
         for stored in record.iterate_objects():
-            used = [domains[record.node_names[node].partition(":")[0]] for node in stored.holders]
+            used = [
+                domains[record.membership.node_names[node].partition(":")[0]]
+                for node in stored.holders
+            ]
             assert len(set(used)) == len(used) == stored.data_count + 1
         for process in processes[3:]:
             process.kill()

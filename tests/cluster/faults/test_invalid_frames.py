@@ -101,8 +101,8 @@ def test_storage_nodes_refuse_invalid_messages(scenario, nodes):
         encode_envelope([1, 2]),
         encode_envelope(record),
         encode_envelope(other),
-        encode_envelope(replace(newer, voters=())),
-        encode_envelope(replace(newer, node_names={})),
+        encode_envelope(newer.replace_membership(voters=())),
+        encode_envelope(newer.replace_membership(node_names={})),
     ]
     writes = [WriteRecord(job_id, 1, version, version, content) for content in contents]
     writes.append(WriteRecord(1, 1, version, version, encode_envelope(other)))

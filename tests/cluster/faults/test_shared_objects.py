@@ -22,7 +22,11 @@ def test_local_snapshots_are_committed_with_shares_that_are_repaired_and_drained
     scenario.wait_for_redundancy(2)
     run_command("drain", "storage-0", "--dir", scenario.run_dir)
     record = scenario.read_record()
-    holders = {record.node_names[n] for stored in record.iterate_objects() for n in stored.holders}
+    holders = {
+        record.membership.node_names[n]
+        for stored in record.iterate_objects()
+        for n in stored.holders
+    }
     assert "storage-0" not in holders
     step = scenario.stop_and_check(redundancy=2)
     scenario.launch_and_commit(checkpoint_steps=5, checkpoint_seconds=None)

@@ -56,7 +56,7 @@ def test_every_original_node_is_replaced_in_turn(scenario):
             scenario.replace_machine(name)
         scenario.wait_for_voters(NAMES)
         scenario.wait_for_redundancy(2)
-    assert original_ids.isdisjoint(scenario.read_record().node_names)
+    assert original_ids.isdisjoint(scenario.read_record().membership.node_names)
     assert {event["kind"] for event in scenario.read_events("rewrite")} >= {"output"}
     scenario.stop_and_check(redundancy=2)
 

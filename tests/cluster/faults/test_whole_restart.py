@@ -50,7 +50,7 @@ def test_machines_resume_with_one_of_three_disks_wiped(scenario, evidence):
         launchers = start_machines()
         step = scenario.wait_for_commits().committed_step
         if evidence == "witness":
-            wait_until(lambda: scenario.read_record().witnesses)
+            wait_until(lambda: scenario.read_record().membership.witnesses)
             kill_launchers(launchers)
         else:
             run_command("stop", "--dir", scenario.run_dir)

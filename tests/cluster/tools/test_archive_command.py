@@ -176,7 +176,7 @@ def test_archive_refuses_another_worker_count(archive, cluster):
 def test_replay_mismatch_still_blocks_after_an_import(archive, cluster, tmp_path):
     blocked = copy_directory(archive, tmp_path / "blocked")
     outcome = Outcome("failed", "step 7 did not repeat", blocking=True)
-    record = replace(read_archive_record(str(blocked)), outcome=outcome)
+    record = read_archive_record(str(blocked)).replace_launch(outcome=outcome)
     (blocked / "record").write_bytes(encode_envelope(record))
     cluster.run(TARGET, *ARGUMENTS, **OPTIONS, from_archive=blocked, exit_code=1)
     assert outcome.message in cluster.read_log() and not cluster.read_events("running")
@@ -188,7 +188,7 @@ def test_replay_mismatch_does_not_block_an_older_checkpoint(archive, tmp_path):
     [older] = record.checkpoints
     newest = replace(older, step=older.step + 1)
     outcome = Outcome("failed", "a step did not repeat", blocking=True)
-    record = replace(record, checkpoints=(older, newest), outcome=outcome)
+    record = record.replace_index(checkpoints=(older, newest)).replace_launch(outcome=outcome)
     (blocked / "record").write_bytes(encode_envelope(record))
     for checkpoint, expected in ((older, None), (newest, outcome)):
         assert read_archive_record(str(blocked), checkpoint.step).outcome == expected

@@ -25,12 +25,12 @@ from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     ArchiveState,
     Checkpoint,
-    ControlRecord,
     ObjectKey,
     Part,
     StoredObject,
     Version,
 )
+from tests.records import build_record
 
 KEY = ObjectKey(1, 1, 0, "part")
 VERSION_VECTOR = {1: 1}
@@ -66,7 +66,7 @@ def start_copy(directory, job_id, step, state=None, reused_step=None):
     else:
         stored = update.write_object(stored, 1, lambda: [data])
     checkpoint = Checkpoint(step, 1, step, 0.0, (Part(stored.size, stored.digest, stored),))
-    addition = ControlRecord(job_id, version, 1, (), checkpoints=(checkpoint,), archive=state)
+    addition = build_record(job_id, version, 1, (), checkpoints=(checkpoint,), archive=state)
     return lambda: update.publish_copy(PublishCopy(addition, state))
 
 
@@ -115,7 +115,9 @@ def test_only_a_job_created_from_the_newest_checkpoint_continues_an_archive(dire
     files = list_files(directory)
     record = Archive(directory).read_newest_record()
     other_part = Part((stored := describe_bytes(b"another history")).size, stored.digest, stored)
-    sibling = replace(record, checkpoints=(replace(record.checkpoints[-1], parts=(other_part,)),))
+    sibling = record.replace_index(
+        checkpoints=(replace(record.checkpoints[-1], parts=(other_part,)),)
+    )
     older_state, sibling_state = map(create_origin_state, (record.truncate_history(1), sibling))
     for job_id, state in [(6, None), (8, None), (8, older_state), (8, sibling_state)]:
         with pytest.raises(UsageError, match="archive of another job"):
@@ -141,7 +143,7 @@ def write_command_record(directory, state):
     stored = describe_bytes(b"step 3")
     directory.write(get_object_name(stored), b"step 3")
     checkpoint = Checkpoint(3, 1, 3, 300.0, (Part(stored.size, stored.digest, stored),))
-    record = ControlRecord(7, Version(1, 3), 1, (), checkpoints=(checkpoint,), archive=state)
+    record = build_record(7, Version(1, 3), 1, (), checkpoints=(checkpoint,), archive=state)
     directory.write("record", encode_envelope(record))
     return record
 
@@ -213,7 +215,7 @@ def test_written_object_is_read_back(directory):
 def test_record_cannot_name_a_file_outside_the_archive(tmp_path, suffix):
     stored = replace(describe_bytes(b"data"), archive_suffix=suffix)
     checkpoint = Checkpoint(1, 1, 1, 0.0, (Part(stored.size, stored.digest, stored),))
-    record = ControlRecord(7, Version(1, 1), 1, (), checkpoints=(checkpoint,))
+    record = build_record(7, Version(1, 1), 1, (), checkpoints=(checkpoint,))
     (tmp_path / "record").write_bytes(encode_envelope(record))
     with pytest.raises(CorruptionError, match="is not the id of a copy"):
         Archive(open_external_directory(str(tmp_path))).read_newest_record()

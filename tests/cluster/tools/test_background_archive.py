@@ -154,7 +154,7 @@ def test_archive_follows_a_rollback_and_a_job_that_was_created_from_it(cluster, 
     assert (status["state"], status["failure_count"]) == ("finished", 1)
     assert status["failures_by_machine"] == earlier["failures_by_machine"]
     assert status["lost_time"]["seconds"] > earlier["lost_time"]["seconds"]
-    timeline = load_timeline(read_archive_record(str(archive)).timeline)
+    timeline = load_timeline(read_archive_record(str(archive)).diagnostics.timeline)
     assert (timeline.launch_count, timeline.state) == (3, "finished")
 
 

@@ -6,10 +6,11 @@ from msgspec.structs import replace
 from stepmark.cli import operate
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import Command, JobStatus, NodeStatus
-from stepmark.quorum.record import Checkpoint, ControlRecord, Drain, Version
+from stepmark.quorum.record import Checkpoint, Drain, Version
 from stepmark.reader.job import Job
 from stepmark.reader.view import CommittedView
 from stepmark.transport.handshake import Credentials
+from tests.records import build_record
 
 SILENCE = StepmarkError("no coordinator answers")
 
@@ -129,7 +130,7 @@ def test_checkpoint_takes_its_step_from_a_leader_with_a_quorum(capsys):
 def create_edited_job(apply_edit):
     """Step 10 is pinned. apply_edit returns the record that follows a command."""
     checkpoints = tuple(Checkpoint(step, 1, step, 0.0, (), pinned=step == 10) for step in (10, 20))
-    records = [ControlRecord(1, Version(1, 1), 1, (), checkpoints=checkpoints, edit_ids=(7,))]
+    records = [build_record(1, Version(1, 1), 1, (), checkpoints=checkpoints, edit_ids=(7,))]
 
     def get_status(commands):
         records.append(apply_edit(records[-1], *commands))
@@ -150,7 +151,9 @@ def test_pin_fails_if_only_an_earlier_record_shows_its_effect():
 def test_unpin_succeeds_if_the_next_commit_deletes_the_checkpoint(capsys):
     def apply_edit(record, command):
         assert command.previous_edit_id == 7
-        return replace(record, checkpoints=record.checkpoints[1:], edit_ids=(7, command.edit_id))
+        return record.replace_index(
+            checkpoints=record.checkpoints[1:], edit_ids=(7, command.edit_id)
+        )
 
     operate.pin_checkpoint.__wrapped__(create_edited_job(apply_edit), 10, remove=True)
     assert capsys.readouterr().out == "unpinned the checkpoint of step 10\n"

@@ -77,11 +77,10 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
     registry = SimpleNamespace(agents=agents, coordinators={})
     context = CoordinatorContext(SimpleNamespace(machine="leader"), JobConfig(), registry)
     record = SimpleNamespace(
-        speeds=Speeds(),
         job_id=0,
         world_size=len(machines),
         checkpoints=[SimpleNamespace(parts=[SimpleNamespace(size=PART_BYTES)])],
-        failure_log=SimpleNamespace(entries=()),
+        diagnostics=SimpleNamespace(speeds=Speeds(), failure_log=SimpleNamespace(entries=())),
         get_launch_checkpoint=lambda: None,
     )
     group = SimpleNamespace(
@@ -111,7 +110,7 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
         if moves.batch:
             for move in moves.batch:
                 machines[move.rank] = int(move.target)
-            record.speeds = add_moves(moves.speeds, moves.batch, group.step)
+            record.diagnostics.speeds = add_moves(moves.speeds, moves.batch, group.step)
             moves, sample_count = Moves(context, FailureHistory(), record), 0
             move_steps.append(group.step)
             net_gain_seconds -= MOVE_SECONDS

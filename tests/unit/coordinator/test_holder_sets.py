@@ -13,8 +13,9 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.voters import VoterSelection
 from stepmark.parts.upload import _replace_candidates
 from stepmark.quorum.messages import NodeInfo, StorageReport
-from stepmark.quorum.record import NO_VERSION, ControlRecord, Location
+from stepmark.quorum.record import NO_VERSION, Location
 from stepmark.quorum.tolerance import choose_parity_count, get_tolerance
+from tests.records import build_record
 
 
 @pytest.mark.parametrize("machine_count", [537, 1000])
@@ -61,7 +62,7 @@ def test_every_choice_of_an_upload_survives_the_loss_of_its_domains(sizes, is_ga
     voters = VoterSelection(set(domains), domains, set(domains)).choose_voters()
     parity_count = choose_parity_count(domains.values())
     assert 2 * parity_count < len(voters) or len(voters) == 2
-    record = ControlRecord(
+    record = build_record(
         1, NO_VERSION, 1, tuple(voters), parity_count=parity_count, node_locations=locations
     )
     nodes = {}

@@ -12,7 +12,8 @@ from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import RewriteResult
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord, ObjectKey, OutputSegment, StoredObject, Version
+from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject, Version
+from tests.records import build_record
 
 STORED = StoredObject(ObjectKey(0, 0, 0, "output"), 1, b"", 1, holders=())
 
@@ -25,7 +26,7 @@ def run_import(agent_count, failing_count, world_size, is_damage=True):
     for key in range(agent_count):
         agent_info = SimpleNamespace(name=f"agent-{key}")
         agents[key] = SimpleNamespace(info=agent_info, rewrite=None, rewrite_progress=0)
-    record = ControlRecord(
+    record = build_record(
         1, Version(1, 1), world_size, (1,), outputs={0: (OutputSegment(0, 1, STORED),)}
     )
     storage, attempts = StorageMap({}, (), 1, 1), iter(range(1000))

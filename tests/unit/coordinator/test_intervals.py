@@ -1,12 +1,12 @@
 import pytest
-from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.intervals import CheckpointCosts, choose_intervals
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.failure_log import FailureLog
-from stepmark.quorum.record import Checkpoint, ControlRecord, Version
+from stepmark.quorum.record import Checkpoint, Version
+from tests.records import build_record
 
-RECORD = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1, 1, 1, 0.0, ()),))
+RECORD = build_record(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1, 1, 1, 0.0, ()),))
 
 
 @pytest.mark.parametrize(
@@ -23,7 +23,7 @@ RECORD = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1
     ],
 )
 def test_intervals(options, cost, failures, expected):
-    record = replace(RECORD, failure_count=failures[0], machine_loss_count=failures[1])
+    record = RECORD.replace_diagnostics(failure_count=failures[0], machine_loss_count=failures[1])
     intervals = choose_intervals(JobConfig(**options), record, CheckpointCosts(cost, 0.04))
     assert tuple(seconds and round(seconds, 1) for seconds in intervals) == expected
 
@@ -52,5 +52,5 @@ def test_commit_that_waited_for_a_long_step_keeps_the_interval_within_its_limit(
 )
 def test_interval_follows_a_burst_of_failures_and_recovers(times, running_seconds, costs, expected):
     log = FailureLog(running_seconds=running_seconds, interruption_times=times)
-    intervals = choose_intervals(JobConfig(), replace(RECORD, failure_log=log), costs)
+    intervals = choose_intervals(JobConfig(), RECORD.replace_diagnostics(failure_log=log), costs)
     assert round(intervals.checkpoint_seconds, 1) == expected

@@ -2,10 +2,11 @@ from functools import partial
 from types import SimpleNamespace
 
 from stepmark.coordinator.campaign import Campaign
-from stepmark.quorum.record import ControlRecord, Version
+from stepmark.quorum.record import Version
+from tests.records import build_record
 
 NAMES = {1: "storage-0", 2: "storage-1", 3: "storage-2", 4: "witness-0"}
-RECORD = ControlRecord(7, Version(1, 1), 1, (1, 2, 3), node_names=NAMES, witnesses=(4,))
+RECORD = build_record(7, Version(1, 1), 1, (1, 2, 3), node_names=NAMES, witnesses=(4,))
 
 
 def create_reports(names):

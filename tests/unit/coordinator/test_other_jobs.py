@@ -1,7 +1,6 @@
 """Machines that were cut off while empty ones created a job show that it already existed."""
 
 import pytest
-from msgspec.structs import replace
 
 from stepmark.coordinator.other_jobs import OtherJobs
 from stepmark.coordinator.registry import Registry
@@ -9,13 +8,14 @@ from stepmark.protocol.control import CoordinatorReport
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ArchiveState, Checkpoint, ControlRecord, Version
+from stepmark.quorum.record import ArchiveState, Checkpoint, Version
 from stepmark.storage.machine import StorageMachine
+from tests.records import build_record
 
-EARLIER = ControlRecord(7, Version(1, 5), 0, (1, 2, 3, 4, 5))
-NEW = ControlRecord(8, Version(1, 1), 0, (11, 12, 13))
-IMPORTED = replace(NEW, archive=ArchiveState(origin=(EARLIER.job_id, EARLIER.version, 4)))
-CONTINUED = replace(IMPORTED, checkpoints=(Checkpoint(6, 1, 1, 0.0, ()),))
+EARLIER = build_record(7, Version(1, 5), 0, (1, 2, 3, 4, 5))
+NEW = build_record(8, Version(1, 1), 0, (11, 12, 13))
+IMPORTED = NEW.replace_index(archive=ArchiveState(origin=(EARLIER.job_id, EARLIER.version, 4)))
+CONTINUED = IMPORTED.replace_index(checkpoints=(Checkpoint(6, 1, 1, 0.0, ()),))
 
 
 def create_info(number):
@@ -31,7 +31,7 @@ def create_info(number):
         (IMPORTED, (1, 2, 3), True),
         (CONTINUED, (1, 2, 3), True),
         (CONTINUED, (1, 2, 6), False),
-        (replace(CONTINUED, archive=ArchiveState()), (1, 2, 3), True),
+        (CONTINUED.replace_index(archive=ArchiveState()), (1, 2, 3), True),
     ],
 )
 def test_new_job_yields_to_a_majority_of_an_earlier_one(record, node_ids, has_conflict):

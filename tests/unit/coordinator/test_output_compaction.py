@@ -11,13 +11,13 @@ from stepmark.coordinator.checkpoint.compaction import (
 )
 from stepmark.protocol.agent import Rewrite
 from stepmark.quorum.record import (
-    ControlRecord,
     ObjectKey,
     OutputSegment,
     StoredObject,
     Version,
     truncate_output,
 )
+from tests.records import build_record
 
 SIZE_RUNS = st.lists(
     st.tuples(st.integers(0, 10).map(lambda e: 1 << (20 + e)), st.integers(1, 40)), max_size=8
@@ -41,7 +41,7 @@ def merge_window(segments, window) -> tuple[OutputSegment, ...]:
     sizes = tuple(segment.size for segment in window)
     stored = create_stored(-1, sum(sizes))
     rewrite = Rewrite(stored.key, tuple(segment.stored for segment in window), sizes, (), None)
-    record = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), outputs={0: segments})
+    record = build_record(1, Version(1, 1), 1, (1, 2, 3), outputs={0: segments})
     return apply_merge(record, rewrite, stored).outputs[0]
 
 

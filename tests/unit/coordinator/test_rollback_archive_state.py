@@ -2,12 +2,12 @@ from unittest.mock import Mock
 
 import pytest
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from stepmark.coordinator.archive.schedule import ArchiveSchedule
-from stepmark.coordinator.operations import _roll_back
+from stepmark.coordinator.checkpoint.edits import _roll_back
 from stepmark.protocol.archive import ArchiveOwner, compute_origin
-from stepmark.quorum.record import ArchiveState, Checkpoint, ControlRecord, Outcome, Version
+from stepmark.quorum.record import ArchiveState, Checkpoint, Outcome, Version
+from tests.records import build_record, decode_earlier_record
 
 
 @pytest.mark.parametrize(("archived_step", "expected_step"), [(10, 10), (110, 110), (120, None)])
@@ -15,8 +15,8 @@ def test_rollback_defers_the_next_copy_only_if_the_archive_is_ahead(archived_ste
     """ArchiveSchedule defers the copy while the step is None."""
     checkpoints = tuple(Checkpoint(step, 1, step, 0.0, ()) for step in (110, 120))
     archive = ArchiveState(url="archive", step=archived_step, published_sequence=3)
-    record = ControlRecord(7, Version(1, 9), 1, (), checkpoints=checkpoints, archive=archive)
-    assert _roll_back(record, 0, Outcome("stopped")).archive.step == expected_step
+    record = build_record(7, Version(1, 9), 1, (), checkpoints=checkpoints, archive=archive)
+    assert _roll_back(record, 110).archive.step == expected_step
 
 
 @pytest.mark.parametrize(("step", "is_copy_expected"), [(20, False), (30, True)])
@@ -25,10 +25,10 @@ def test_rollback_in_format_version_3_defers_the_copy_until_a_commit(step, is_co
     context = Mock(config=Mock(archive_destination="archive"), info=Mock(launch_id=4))
     archive = ArchiveState(url="archive", step=None, unix_time=1.0, rollbacks=((8, 20),))
     checkpoints, outcome = (Checkpoint(step, 1, 1, 0.0, ()),), Outcome("failed")
-    record = ControlRecord(
+    record = build_record(
         7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive, outcome=outcome
     )
-    record = replace(record, launch_generation=1, launch_ids=(4,))
+    record = record.replace_launch(first_generation=1, launch_ids=(4,))
     assert ArchiveSchedule(context, 2, lambda: False).is_pending(record) == is_copy_expected
 
 
@@ -51,10 +51,10 @@ def create_schedule(url, launch_id):
 def test_commit_of_an_earlier_launch_with_the_url_ends_the_deferral(step, url, is_copy_expected):
     archive = ArchiveState(url="archive", step=None, unix_time=1.0, rollbacks=((8, 20),))
     checkpoints = (Checkpoint(step, 1, 1, 0.0, ()),)
-    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive)
-    record = replace(record, launch_generation=1, launch_ids=(4,))
+    record = build_record(7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive)
+    record = record.replace_launch(first_generation=1, launch_ids=(4,))
     record = create_schedule(url, 4).update_record(record, 0.0)
-    record = replace(record, launch_generation=2, launch_ids=(5,), outcome=Outcome("failed"))
+    record = record.replace_launch(first_generation=2, launch_ids=(5,), outcome=Outcome("failed"))
     assert create_schedule("archive", 5).is_pending(record) == is_copy_expected
 
 
@@ -62,8 +62,8 @@ def commit_after_rollback(url):
     """Return the record of a launch with url that has committed step 30 after a rollback to 20."""
     checkpoints = tuple(Checkpoint(step, 1, step, 0.0, ()) for step in (20, 30))
     archive = ArchiveState(url=url, rollbacks=((8, 20),))
-    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive)
-    record = replace(record, launch_generation=1, launch_ids=(4,))
+    record = build_record(7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive)
+    record = record.replace_launch(first_generation=1, launch_ids=(4,))
     return create_schedule(url, 4).update_record(record, 0.0)
 
 
@@ -84,7 +84,8 @@ def test_confirmed_rollback_outlasts_a_launch_with_another_url():
 
 
 def test_next_rollback_needs_its_own_confirmation():
-    record = _roll_back(commit_after_rollback("archive"), 0, Outcome("stopped"))
+    record = commit_after_rollback("archive")
+    record = _roll_back(record, record.checkpoints[0].step)
     assert not may_apply_rollbacks(record, "archive")
 
 
@@ -92,9 +93,8 @@ def decode_published_sequence(url, checkpoint_step, checkpoint_time):
     """The job was rolled back to step 20, and its last archived checkpoint has the time 2.0."""
     archive = {"url": url, "unix_time": 2.0, "rollbacks": [[8, 20]]}
     checkpoint = Checkpoint(checkpoint_step, 1, 1, checkpoint_time, ())
-    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=(checkpoint,))
-    encoded = msgpack.encode(msgpack.decode(msgpack.encode(record)) | {"archive": archive})
-    return msgpack.decode(encoded, type=ControlRecord).archive.published_sequence
+    record = decode_earlier_record(3, checkpoints=(checkpoint,), archive=archive)
+    return record.archive.published_sequence
 
 
 def test_new_url_after_an_archived_rollback_in_format_version_3_requires_no_copy():
@@ -109,15 +109,15 @@ def test_copy_before_a_rollback_in_format_version_3_is_required(step, unix_time)
 
 def test_new_url_after_an_unarchived_rollback_in_format_version_3_needs_another_url():
     archive = ArchiveState(url="new", published_sequence=decode_published_sequence("new", 40, 3.0))
-    record = ControlRecord(7, Version(2, 9), 1, (), archive=archive)
+    record = build_record(7, Version(2, 9), 1, (), archive=archive)
     assert create_schedule("new", 4).update_record(record, 0.0).archive.published_sequence == 1
     assert create_schedule("other", 4).update_record(record, 0.0).archive.published_sequence == 0
 
 
 def test_job_that_release_0_1_0_imported_is_told_to_use_another_archive():
-    archived = ControlRecord(6, Version(1, 9), 1, (), checkpoints=(Checkpoint(20, 1, 1, 1.0, ()),))
-    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=(Checkpoint(40, 1, 1, 2.0, ()),))
+    archived = build_record(6, Version(1, 9), 1, (), checkpoints=(Checkpoint(20, 1, 1, 1.0, ()),))
+    record = build_record(7, Version(2, 9), 1, (), checkpoints=(Checkpoint(40, 1, 1, 2.0, ()),))
     owner = ArchiveOwner(archived.job_id, compute_origin(archived))
     assert "another --archive" in owner.find_refusal(
-        replace(record, archive_url="archive"), "archive"
+        record.replace_index(archive_url="archive"), "archive"
     )

@@ -17,11 +17,11 @@ from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import (
     NO_VERSION,
     Checkpoint,
-    ControlRecord,
     ObjectKey,
     Part,
     StoredObject,
 )
+from tests.records import build_record
 
 RANK_COUNT, PART_BYTES, FRAGMENT_BYTES, DISK_BYTES = 512, 400_000_000, 50_000_000, 8 << 30
 
@@ -37,7 +37,7 @@ def create_job(spare_count, interval_seconds):
     keys = (ObjectKey(1, 1, rank, "part") for rank in range(RANK_COUNT))
     objects = (StoredObject(key, PART_BYTES, b"", 8, tuple(range(10))) for key in keys)
     checkpoint = Checkpoint(1, 1, 1, 0.0, tuple(Part(PART_BYTES, b"", o) for o in objects))
-    record = ControlRecord(1, NO_VERSION, RANK_COUNT, (), parity_count=2, checkpoints=(checkpoint,))
+    record = build_record(1, NO_VERSION, RANK_COUNT, (), parity_count=2, checkpoints=(checkpoint,))
     group = SimpleNamespace(
         is_running=True,
         reports=[registry.storage[rank] for rank in range(RANK_COUNT)],

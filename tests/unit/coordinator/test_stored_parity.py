@@ -5,7 +5,8 @@ import pytest
 from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.membership import Membership
 from stepmark.quorum.messages import NodeInfo, StorageReport
-from stepmark.quorum.record import ControlRecord, Version
+from stepmark.quorum.record import Version
+from tests.records import build_record
 
 VERSION = Version(1, 9)
 
@@ -27,6 +28,6 @@ def test_parity_falls_only_if_commands_on_one_host_had_raised_it(
         if node < live_count:
             nodes[node] = StorageReport(info, 1, node, 1, True, 1, 1, VERSION, 0, False)
     voters, next_voters = tuple(range(voter_count)), tuple(range(next_voter_count))
-    record = ControlRecord(1, VERSION, 1, voters, next_voters, node_names=names, parity_count=2)
+    record = build_record(1, VERSION, 1, voters, next_voters, node_names=names, parity_count=2)
     updated = Membership(5.0).update_record(record, nodes, DrainPlan(), is_ending=False)
-    assert updated.parity_count == expected
+    assert updated.membership.parity_count == expected

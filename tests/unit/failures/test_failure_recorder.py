@@ -13,7 +13,8 @@ from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.scheduling.assignment import MachineHealth, assign_ranks
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.config import JobConfig
-from stepmark.quorum.record import Checkpoint, ControlRecord, Version
+from stepmark.quorum.record import Checkpoint, Version
+from tests.records import build_record
 from tests.unit.failures.test_failure_detector import (
     GENERATION,
     STEP,
@@ -21,7 +22,7 @@ from tests.unit.failures.test_failure_detector import (
     create_report,
 )
 
-RECORD = ControlRecord(1, Version(1, 1), 1, (1, 2, 3))
+RECORD = build_record(1, Version(1, 1), 1, (1, 2, 3))
 
 
 def create_recorder(reports):
@@ -90,7 +91,7 @@ def test_log_stays_small_and_its_entries_expire():
     assert len(msgspec.msgpack.encode(recorder.log)) < 50_000
     recorder.advance_clock(4000, RECORD, is_running=True)
     assert len(recorder.log.entries) == 48
-    record = replace(RECORD, checkpoints=(Checkpoint(6, 1, 1, 0.0, ()),))
+    record = RECORD.replace_index(checkpoints=(Checkpoint(6, 1, 1, 0.0, ()),))
     recorder.advance_clock(4000, record, is_running=True)
     failure_count = recorder._context.events.live_timeline.timeline.count_events("failure")
     assert (recorder.log.entries, failure_count) == ((), 100)

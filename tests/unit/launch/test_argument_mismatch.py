@@ -7,9 +7,9 @@ import xxhash
 from stepmark.arguments import digest_arguments, format_arguments
 from stepmark.parts.archive import open_archive
 from stepmark.protocol.fingerprint import describe_differences
-from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.worker.digests import Reference
 from tests.cluster.harness import run_command
+from tests.records import decode_earlier_record
 
 RELEASED_FINGERPRINTS = [
     ([], "831154110e30ac6a[]"),
@@ -52,13 +52,13 @@ def test_each_guess_needs_all_arguments_and_a_slow_hash():
 
 @pytest.mark.parametrize(("args", "stored"), RELEASED_FINGERPRINTS)
 def test_record_of_version_3_gets_the_fingerprint_of_its_arguments(args, stored):
-    record = ControlRecord(1, NO_VERSION, 1, (), environment={"args": stored})
-    assert record.environment == create_environment(args)
+    record = decode_earlier_record(3, environment={"args": stored})
+    assert record.index.environment == create_environment(args)
 
 
 def test_record_of_an_earlier_format_keeps_no_value():
-    record = ControlRecord(1, NO_VERSION, 1, (), environment={"args": '["--key", "s3cret"]'})
-    assert record.environment == create_environment(["--key", "s3cret"])
+    record = decode_earlier_record(3, environment={"args": '["--key", "s3cret"]'})
+    assert record.index.environment == create_environment(["--key", "s3cret"])
     assert "s3cret" not in repr(record)
 
 
@@ -72,6 +72,6 @@ def test_no_file_of_a_run_or_its_archive_holds_an_argument(tmp_path):
     assert not [p for p in root.rglob("*") if p.is_file() and b"s3cret" in p.read_bytes()]
     record = open_archive(str(root / "archive")).read_newest_record()
     reference = msgspec.msgpack.decode(record.checkpoints[0].parts[0].reference, type=Reference)
-    encoded = msgspec.msgpack.encode(record.environment, order="sorted")
-    assert record.environment["args"].startswith("scrypt:")
+    encoded = msgspec.msgpack.encode(record.index.environment, order="sorted")
+    assert record.index.environment["args"].startswith("scrypt:")
     assert reference.program == xxhash.xxh3_64_intdigest(encoded)

@@ -11,7 +11,8 @@ from stepmark.parts.blocks import BlockView
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.config import JobConfig
-from stepmark.quorum.record import NO_VERSION, ControlRecord, ObjectKey
+from stepmark.quorum.record import NO_VERSION, ObjectKey
+from tests.records import build_record
 from tests.unit.storage.fragment_cluster import CREDENTIALS, GENERATION, JOB_ID, compute_digest
 
 
@@ -40,7 +41,7 @@ def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc", ab
     }
     registry = SimpleNamespace(storage=reports, storage_revision=1, unreliable_nodes=())
     context = CoordinatorContext(None, JobConfig(), registry)
-    storage_view, record = StorageView(context), ControlRecord(JOB_ID, NO_VERSION, 1, ())
+    storage_view, record = StorageView(context), build_record(JOB_ID, NO_VERSION, 1, ())
     storage_view.get_map(record, None, set())
     context.events.counts["abort"] += abort_count
     placement = storage_view.get_map(record, None, set()).get_placement("storage-1", 0.0)

@@ -22,12 +22,13 @@ from stepmark.parts.extents import ExtentList
 from stepmark.parts.object_check import check_object
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.agent import Holder
-from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, Part
+from stepmark.quorum.record import NO_VERSION, Checkpoint, Part
 from stepmark.reader.verify import verify_job
 from stepmark.reader.view import CommittedView
 from stepmark.transport.sockets import create_listener
 from tests.cluster.faults.scenario import flip_bit, truncate_file
 from tests.cluster.harness import wait_until
+from tests.records import build_record
 from tests.unit.storage.fragment_cluster import GENERATION, JOB_ID, compute_digest
 
 DATA = random.Random(0).randbytes(4 << 20)
@@ -56,7 +57,7 @@ def verify_object(storage, stored):
 
         def get_view(self, refresh=False):
             checkpoint = Checkpoint(1, 1, 1, 0.0, (Part(stored.size, stored.digest, stored),))
-            record = ControlRecord(JOB_ID, NO_VERSION, 1, (), checkpoints=(checkpoint,))
+            record = build_record(JOB_ID, NO_VERSION, 1, (), checkpoints=(checkpoint,))
             return CommittedView(record, storage.create_source())
 
     (health,) = verify_job(StoredJob())

@@ -1,10 +1,7 @@
 """Records with random objects, on 16 distinct sets of holders."""
 
-from msgspec.structs import replace
-
 from stepmark.quorum.record import (
     Checkpoint,
-    ControlRecord,
     ObjectKey,
     OutputSegment,
     Part,
@@ -12,13 +9,14 @@ from stepmark.quorum.record import (
     StoredObject,
     Version,
 )
+from tests.records import build_record
 
 FIRST_NODE_ID = 1 << 60
 SEGMENT_BYTES = 100
 
 
 def create_record(world_size):
-    return ControlRecord(7, Version(1, 1), world_size, (FIRST_NODE_ID,))
+    return build_record(7, Version(1, 1), world_size, (FIRST_NODE_ID,))
 
 
 def create_object(key, rng, holder_count=10):
@@ -28,7 +26,7 @@ def create_object(key, rng, holder_count=10):
 
 
 def add_checkpoint(record, rng, holder_count=10):
-    step, attempt = record.get_committed_step() + 1, record.next_attempt
+    step, attempt = record.get_committed_step() + 1, record.index.next_attempt
     parts, outputs = [], dict(record.outputs)
     for rank in range(record.world_size):
         base = create_object(ObjectKey(1, attempt, rank, "part"), rng, holder_count)
@@ -42,13 +40,15 @@ def add_checkpoint(record, rng, holder_count=10):
         *record.checkpoints,
         Checkpoint(step, 1, attempt, 0.0, tuple(parts), shared=shared),
     )
-    return replace(record, checkpoints=checkpoints, outputs=outputs, next_attempt=attempt + 1)
+    return record.replace_index(checkpoints=checkpoints, outputs=outputs, next_attempt=attempt + 1)
 
 
 def repair_objects(record, rng, count):
     keys = [stored.key for stored in rng.sample(list(record.iterate_objects()), count)]
     replacements = {
-        key: create_object(key._replace(attempt=record.next_attempt + index), rng)
+        key: create_object(key._replace(attempt=record.index.next_attempt + index), rng)
         for index, key in enumerate(keys)
     }
-    return replace(record.replace_objects(replacements), next_attempt=record.next_attempt + count)
+    return record.replace_objects(replacements).replace_index(
+        next_attempt=record.index.next_attempt + count
+    )

@@ -30,13 +30,13 @@ def test_every_history_is_read_back_from_its_files(seed, world_size):
                 record = repair_objects(record, rng, rng.randint(1, 2))
             case "pin":
                 checkpoints[index] = replace(checkpoints[index], pinned=True, is_milestone=True)
-                record = replace(record, checkpoints=tuple(checkpoints))
+                record = record.replace_index(checkpoints=tuple(checkpoints))
             case "retire":
-                record = replace(record, checkpoints=record.checkpoints[-3:])
+                record = record.replace_index(checkpoints=record.checkpoints[-3:])
             case "rollback":
                 record = record.truncate_history(checkpoints[index].step)
             case "gap":
-                record = replace(record, outputs=record.outputs | {0: (create_gap(0, 0, 5),)})
+                record = record.replace_index(outputs=record.outputs | {0: (create_gap(0, 0, 5),)})
         catalog = build_catalog(record, catalog)
         encoded = encode_envelope(catalog.create_replicated_record(record))
         replicated = decode_envelope(encoded, ControlRecord)
@@ -52,8 +52,10 @@ def test_pin_and_repair_write_no_manifest_again():
     for _ in range(5):
         record = add_checkpoint(record, rng)
     catalog = build_catalog(record, EMPTY_CATALOG)
-    assert build_catalog(replace(record, finished=True), catalog) is catalog
-    pinned = replace(record, checkpoints=tuple(replace(c, pinned=True) for c in record.checkpoints))
+    assert build_catalog(record.replace_launch(finished=True), catalog) is catalog
+    pinned = record.replace_index(
+        checkpoints=tuple(replace(c, pinned=True) for c in record.checkpoints)
+    )
     assert count_new_bytes(build_catalog(pinned, catalog), catalog) < 300
     assert count_new_bytes(build_catalog(repair_objects(record, rng, 4), catalog), catalog) < 3000
 
@@ -87,5 +89,5 @@ def test_replicated_record_does_not_pass_for_one_without_objects():
 )
 def test_files_need_a_majority_of_all_nodes_in_two_of_three_domains(holders, expected):
     storage = StorageSet(dict(enumerate("aaaaaaaaaabc")))
-    record = replace(create_record(1), voters=(0, 10, 11), node_names=storage.domains)
+    record = create_record(1).replace_membership(voters=(0, 10, 11), node_names=storage.domains)
     assert storage.is_durable(record, holders) == expected

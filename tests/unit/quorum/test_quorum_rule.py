@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.record import ControlRecord, Version, has_quorum
 from stepmark.quorum.shutdown import find_shutdown_quorum
+from tests.records import build_record
 
 NODE_IDS = st.integers(1, 9)
 VOTER_SETS = st.lists(NODE_IDS, min_size=3, max_size=7, unique=True).map(tuple)
@@ -21,7 +21,7 @@ seeded = settings(derandomize=True, deadline=None, max_examples=200)
 
 
 def create_record(voters, next_voters=()) -> ControlRecord:
-    return ControlRecord(1, Version(1, 1), 1, voters, next_voters)
+    return build_record(1, Version(1, 1), 1, voters, next_voters)
 
 
 @seeded
@@ -88,7 +88,9 @@ def test_quorums_with_witnesses_share_a_current_disk(voter_count, witness_count)
 def test_two_restarts_from_one_shutdown_share_a_current_disk(voter_count):
     """The one old image is a disk that is rolled back to its mark, or returns after a wipe."""
     voters = tuple(range(1, voter_count + 1))
-    record = replace(create_record(voters), node_names={node: f"host{node}" for node in voters})
+    record = create_record(voters).replace_membership(
+        node_names={node: f"host{node}" for node in voters}
+    )
 
     def create_report(node):
         info = SimpleNamespace(name=f"host{abs(node)}", process_id=node)

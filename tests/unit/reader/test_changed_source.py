@@ -13,7 +13,6 @@ from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     ArchiveState,
     Checkpoint,
-    ControlRecord,
     ObjectKey,
     OutputSegment,
     Part,
@@ -25,6 +24,7 @@ from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.verify import verify_job
 from stepmark.reader.view import CommittedView
 from tests.cluster.harness import read_command_output
+from tests.records import build_record
 
 STATE = ArchiveState(version_vector={1: 5})
 CONTINUED = ArchiveState(version_vector={1: 5, 2: 8})
@@ -45,8 +45,10 @@ def write_archive(path, segments, step=4, job_id=7, sequence=6, state=STATE):
     output = [OutputSegment(2 * i, 2, store_object(s, "output")) for i, s in enumerate(segments)]
     base = store_object(b"part " + b"".join(segments), "part")
     part = Part(base.size, base.digest, base, output_size=2 * len(segments))
-    record = ControlRecord(job_id, Version(1, sequence), 1, (), outputs={0: tuple(output)})
-    record = replace(record, checkpoints=(Checkpoint(step, 1, 1, 0.0, (part,)),), archive=state)
+    record = build_record(job_id, Version(1, sequence), 1, (), outputs={0: tuple(output)})
+    record = record.replace_index(
+        checkpoints=(Checkpoint(step, 1, 1, 0.0, (part,)),), archive=state
+    )
     directory.write("record", encode_envelope(record))
     return record
 
@@ -129,7 +131,7 @@ def test_verify_refuses_a_file_with_trailing_bytes(tmp_path):
 
 
 def test_follow_waits_for_the_end_of_an_import(tmp_path, monkeypatch):
-    importing = replace(write_archive(tmp_path, [b"a1"]), archive_url="archive")
+    importing = write_archive(tmp_path, [b"a1"]).replace_index(archive_url="archive")
     imported = importing.replace_objects(
         {stored.key: replace(stored, holders=(1,)) for stored in importing.iterate_objects()}
     )

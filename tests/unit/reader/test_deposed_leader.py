@@ -4,13 +4,14 @@ import pytest
 
 from stepmark.protocol.control import JobStatus, RecordReply
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import ControlRecord, Version
+from stepmark.quorum.record import Version
 from stepmark.reader.job import Job, UnreachableError
 from stepmark.transport.handshake import Credentials
+from tests.records import build_record
 
 
 def create_reply(generation, has_quorum):
-    record = ControlRecord(7, Version(generation, generation), 1, ())
+    record = build_record(7, Version(generation, generation), 1, ())
     return RecordReply(encode_envelope(record), (), has_quorum)
 
 

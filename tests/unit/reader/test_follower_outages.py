@@ -10,15 +10,16 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.parts.transfer import TransferError
 from stepmark.protocol.control import JobStatus, RecordReply
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import ControlRecord, Version
+from stepmark.quorum.record import Version
 from stepmark.reader import job as job_module
 from stepmark.reader.job import Job
 from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, follow_views
 from stepmark.transport.handshake import AuthenticationError, Credentials
+from tests.records import build_record
 
 RUNNING = JobStatus(state="running", is_leader=True, has_quorum=True)
 FINISHED = JobStatus(state="finished", is_leader=True, has_quorum=True)
-RECORD_REPLY = RecordReply(encode_envelope(ControlRecord(7, Version(1, 1), 1, ())), (), True)
+RECORD_REPLY = RecordReply(encode_envelope(build_record(7, Version(1, 1), 1, ())), (), True)
 ADDRESSES = [("a", 1), ("b", 1), ("c", 1)]
 
 
@@ -106,7 +107,7 @@ def test_follower_ignores_an_outcome_from_before_its_first_quorum(job):
     ("state", "generation"), [("failed", 0), ("failed", 1), ("stopped", 1), ("finished", 1)]
 )
 def test_follower_ignores_an_outcome_older_than_its_record(job, is_first_reply, state, generation):
-    record = ControlRecord(7, Version(2, 1), 1, ())
+    record = build_record(7, Version(2, 1), 1, ())
     job._client.get_records = lambda: [RecordReply(encode_envelope(record), (), True)]
     statuses = [JobStatus(state="running", generation=2, is_leader=True, has_quorum=True)]
     statuses *= not is_first_reply

@@ -12,12 +12,13 @@ from msgspec.structs import replace
 from stepmark.protocol.config import digest_join_list
 from stepmark.protocol.control import JobStatus, RecordReply, RecordRequest, StatusRequest
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import ControlRecord, Version
+from stepmark.quorum.record import Version
 from stepmark.reader import client
 from stepmark.reader import job as job_module
 from stepmark.reader.job import Job
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import authenticate_client, receive_message, send_message
+from tests.records import build_record
 
 CREDENTIALS = Credentials("a token of the unit tests")
 STANDBY = JobStatus(state="starting", message="standing by")
@@ -47,7 +48,7 @@ class Coordinator(socketserver.ThreadingTCPServer):
 
     def _create_record_reply(self):
         status = self.status
-        record = ControlRecord(7, Version(status.generation, status.committed_step), 1, ())
+        record = build_record(7, Version(status.generation, status.committed_step), 1, ())
         encoded = encode_envelope(record) if status.is_leader else b""
         return RecordReply(
             encoded,

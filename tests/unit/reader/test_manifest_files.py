@@ -20,7 +20,9 @@ from stepmark.storage.manifest_directory import ManifestDirectory
 from tests.unit.quorum.synthetic_records import add_checkpoint, create_record
 from tests.unit.storage.fragment_cluster import CREDENTIALS, JOB_ID, FragmentCluster
 
-RECORD = replace(add_checkpoint(create_record(3), random.Random(0)), job_id=JOB_ID, voters=(1, 2))
+RECORD = replace(
+    add_checkpoint(create_record(3), random.Random(0)), job_id=JOB_ID
+).replace_membership(voters=(1, 2))
 CATALOG = build_catalog(RECORD, EMPTY_CATALOG)
 ENCODED = encode_envelope(CATALOG.create_replicated_record(RECORD))
 
@@ -59,7 +61,7 @@ def test_reader_names_a_file_that_no_node_has(job, tmp_path, monkeypatch):
 
 def test_reader_asks_again_if_the_job_has_retired_the_catalog(job):
     (reply,) = job._client.get_records()
-    retired = build_catalog(replace(RECORD, outputs={}), EMPTY_CATALOG)
+    retired = build_catalog(RECORD.replace_index(outputs={}), EMPTY_CATALOG)
     encoded = encode_envelope(retired.create_replicated_record(RECORD))
     job._client.get_records = iter([[replace(reply, encoded_record=encoded)], [reply]]).__next__
     assert job.get_view().record == RECORD

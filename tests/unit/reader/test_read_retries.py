@@ -5,10 +5,11 @@ from stepmark.parts.archive import get_object_name, open_archive
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.transfer import TransferError
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import NO_VERSION, ControlRecord, ObjectKey, OutputSegment, StoredObject
+from stepmark.quorum.record import NO_VERSION, ObjectKey, OutputSegment, StoredObject
 from stepmark.reader import job as job_module
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import MAX_LATE_READ_FAILURES, Job
+from tests.records import build_record
 
 
 @pytest.fixture
@@ -48,7 +49,7 @@ def test_read_follows_a_repeated_archive_copy_of_the_same_version(tmp_path):
         stored = StoredObject(ObjectKey(0, 0, 0, "output"), len(output), digest, 1, (), suffix)
         outputs = {0: (OutputSegment(0, len(output), stored),)}
         store.write(get_object_name(stored), output)
-        record = ControlRecord(1, NO_VERSION, world_size=1, voters=(), outputs=outputs)
+        record = build_record(1, NO_VERSION, world_size=1, voters=(), outputs=outputs)
         store.write(f"record{suffix}", encode_envelope(record))
         return get_object_name(stored)
 

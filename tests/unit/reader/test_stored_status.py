@@ -4,14 +4,12 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     Checkpoint,
-    ControlRecord,
     FragmentId,
     ObjectKey,
     Outcome,
@@ -24,6 +22,7 @@ from stepmark.reader.job import Job, create_stored_status
 from stepmark.reader.run_directory import LAUNCH_NAME, list_storage_directories
 from stepmark.storage.control_files import write_state
 from tests.cluster.harness import read_command_output
+from tests.records import build_record
 
 ENDED_LAUNCH = """{"pid": 0, "start_ticks": "0", "coordinators": [], "is_local": true,
     "token_file": "", "job_name": "default", "tls": null}"""
@@ -54,7 +53,7 @@ def test_copy_of_a_storage_directory_is_not_a_node(tmp_path):
 
 def write_record(data_dir, node_id, version, step, parts=(), job_id=7, voters=(1, 2, 3)):
     checkpoints = (Checkpoint(step, 1, step, 0.0, parts),)
-    record = ControlRecord(job_id, version, 1, voters, checkpoints=checkpoints)
+    record = build_record(job_id, version, 1, voters, checkpoints=checkpoints)
     data_dir.mkdir(exist_ok=True)
     state = AcceptorState(node_id, job_id, accepted=version, encoded_record=encode_envelope(record))
     write_state(data_dir, state)
@@ -111,7 +110,7 @@ def test_fragments_are_found_after_directories_were_exchanged(tmp_path):
     for node_id in (1, 2):
         record = write_record(tmp_path / f"storage-{3 - node_id}", node_id, Version(1, 1), 1)
     source = disk.DiskFragmentSource(
-        tmp_path, replace(record, node_names={1: "storage-1", 2: "storage-2"})
+        tmp_path, record.replace_membership(node_names={1: "storage-1", 2: "storage-2"})
     )
     fragment = FragmentId(ObjectKey(1, 1, 0, "part"), 1, 0)
     with pytest.raises(OSError, match="storage-2"), source.open(fragment, 1):
@@ -119,6 +118,6 @@ def test_fragments_are_found_after_directories_were_exchanged(tmp_path):
 
 
 def test_failure_after_a_finished_launch_is_shown():
-    record = ControlRecord(7, Version(2, 9), 1, (), finished=True, outcome=Outcome("failed", "why"))
+    record = build_record(7, Version(2, 9), 1, (), finished=True, outcome=Outcome("failed", "why"))
     status = create_stored_status(record)
     assert (status.state, status.message) == ("failed", "why")

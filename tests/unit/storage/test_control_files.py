@@ -10,7 +10,7 @@ from stepmark.files import lock_directory
 from stepmark.quorum import envelope
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
-from stepmark.quorum.record import ControlRecord, Version
+from stepmark.quorum.record import Version
 from stepmark.storage.control_files import (
     STATE_FILE,
     fence_earlier_writers,
@@ -19,9 +19,10 @@ from stepmark.storage.control_files import (
     write_state,
 )
 from stepmark.storage.warning_log import WarningLog
+from tests.records import build_record
 from tests.unit.transport.mutations import iterate_mutations
 
-RECORD = ControlRecord(7, Version(2, 3), 4, (1,), node_names={1: "storage-0"})
+RECORD = build_record(7, Version(2, 3), 4, (1,), node_names={1: "storage-0"})
 STATE = AcceptorState(1, 7, 2, 9, RECORD.version, encode_envelope(RECORD))
 
 

@@ -1,8 +1,6 @@
 """Divides the copy of one checkpoint among the agents. No data passes through the leader."""
 
-from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
 from itertools import chain
 from typing import Literal, NamedTuple
 
@@ -12,6 +10,7 @@ from stepmark.coordinator.archive.agent_ranking import AgentRanking
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_loss_accepted
+from stepmark.coordinator.tasks import TaskScheduler
 from stepmark.parts.external_directory import is_local_path
 from stepmark.protocol.agent import ArchiveTask
 from stepmark.protocol.archive import (
@@ -57,14 +56,6 @@ milestone that is read back.
 """
 
 
-@dataclass
-class _RunningTask:
-    item: Item
-    task: ArchiveTask
-    progress_time: float
-    progress: int = 0
-
-
 class CheckpointCopy:
     def __init__(
         self, context: CoordinatorContext, checkpoint: Checkpoint, ranking: AgentRanking
@@ -86,9 +77,8 @@ class CheckpointCopy:
         self._ranking = ranking
         self._opener_id, self._opener_machine = 0, ""
         self._task_id = ArchiveTaskId(0, 0, 0)
-        self._queue: dict[Item, float] = {}
-        """The earliest start time of each item."""
-        self._running: dict[int, _RunningTask] = {}
+        self._queue: dict[Item, None] = {}
+        self._scheduler = self._create_scheduler()
         self._files: dict[Item, StoredObject] = {}
         """Each has been read back, perhaps in an earlier attempt."""
         self._planned: dict[Item, StoredObject | None] = {}
@@ -100,7 +90,6 @@ class CheckpointCopy:
         self._gaps: dict[int, list[OutputSegment]] = {}
         """By rank, the part of the missing output that is lost."""
         self._damaged_files: list[StoredObject] = []
-        self._failure_counts: Counter[Item] = Counter()
         self._task_limit = 0
         self._agent_time = 0.0
 
@@ -110,11 +99,11 @@ class CheckpointCopy:
         self.verifies_output, self._planned, self._gaps = verifies_output, {}, {}
         self._task_id = ArchiveTaskId(generation, copy_number, 0)
         self.failure = self.inventory = self._addition = None
-        self._queue, self._running, self._failure_counts = {"open": now}, {}, Counter()
+        self._queue, self._scheduler = {"open": None}, self._create_scheduler()
         self._task_limit, self._agent_time = len(self._context.registry.agents) + 1, now
 
     def get_tasks(self) -> dict[int, ArchiveTask]:
-        return {process_id: running.task for process_id, running in self._running.items()}
+        return dict(self._scheduler.running)
 
     def list_output_sources(self, record: ControlRecord) -> list[StoredObject]:
         """Return the cluster's objects with the output that the archive is known to lack."""
@@ -127,22 +116,23 @@ class CheckpointCopy:
         return f"archiving step {self.checkpoint.step}{fraction}"
 
     def collect_results(self, now: float, record: ControlRecord, storage: StorageMap) -> None:
-        for process_id, running in list(self._running.items()):
-            if (result := self._find_result(now, process_id, running)) is None:
+        for process_id, task in list(self._scheduler.running.items()):
+            if (result := self._find_result(now, process_id, task)) is None:
                 continue
-            del self._running[process_id]
+            item = self._scheduler.get_item(process_id)
+            self._scheduler.end_task(process_id)
             self._ranking.add_result(process_id, self._opener_id, result)
             self.is_retrying = bool(result.error)
             if result.error:
-                self._handle_failure(now, running.item, result)
+                self._handle_failure(now, item, result)
             else:
-                self._handle_success(now, record, storage, running, result)
+                self._handle_success(record, storage, item, task.work, result)
 
     def start_tasks(
         self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
     ) -> None:
         """agents is in order of preference. A part waits for the agent that has it in memory."""
-        if agents or self._running:
+        if agents or self._scheduler.running:
             self._agent_time = now
         elif now - self._agent_time > PROGRESS_TIMEOUT_SECONDS and not self.failure:
             self.last_error = "no agent is available"
@@ -159,69 +149,60 @@ class CheckpointCopy:
             ] or agents
         agents = self._ranking.choose_agents(agents)
         owners: dict[Item, int] = {d: key for key in agents for d in reports[key].part_digests}
-        idle = dict.fromkeys(key for key in agents if key not in self._running)
         sources = {stored.digest: stored for stored in self.checkpoint.list_objects()}
-        for item in sorted(self._queue, key=lambda item: item not in owners):
-            if not idle or len(self._running) >= self._task_limit:
-                break
-            process_id = owners.get(item) or next(iter(idle))
-            if process_id in idle and now >= self._queue[item]:
-                del idle[process_id], self._queue[item]
-                task = self._create_task(record, storage, self._create_work(record, item, sources))
-                self._running[process_id] = _RunningTask(item, task, now)
-                if item == "open":
-                    self._opener_id, self._opener_machine = (
-                        process_id,
-                        reports[process_id].info.machine,
-                    )
+        scheduler = self._scheduler
+        queue = sorted(self._queue, key=lambda item: item not in owners)
+        due = (item for item in queue if scheduler.is_due(now, item))
+        for process_id, item in scheduler.match_agents(due, agents, self._task_limit, owners.get):
+            del self._queue[item]
+            task = self._create_task(record, storage, self._create_work(record, item, sources))
+            scheduler.start_task(now, process_id, item, task)
+            if item == "open":
+                self._opener_id, self._opener_machine = process_id, reports[process_id].info.machine
 
-    def _find_result(
-        self, now: float, process_id: int, running: _RunningTask
-    ) -> ArchiveResult | None:
-        report, task_id = self._context.registry.agents.get(process_id), running.task.task_id
+    def _create_scheduler(self) -> TaskScheduler[Item, ArchiveTask]:
+        return TaskScheduler(PROGRESS_TIMEOUT_SECONDS, self._context.config.retry_seconds)
+
+    def _find_result(self, now: float, process_id: int, task: ArchiveTask) -> ArchiveResult | None:
+        report, task_id = self._context.registry.agents.get(process_id), task.task_id
         if report is None:
             return ArchiveResult(task_id, error="an agent failed during its copy")
         if (result := report.archive_result) and result.task_id == task_id:
             return result
-        if report.archive_progress != running.progress:
-            # The first value may be that of the agent's previous task.
-            self.is_retrying &= not report.archive_progress > running.progress > 0
-            running.progress, running.progress_time = report.archive_progress, now
-        timeout = PROGRESS_TIMEOUT_SECONDS * 2 ** self._failure_counts[running.item]
-        if now - running.progress_time > timeout:
-            error = f"{report.info.machine} made no progress for {timeout:g} s"
-            return ArchiveResult(task_id, error=error)
+        if self._scheduler.observe_progress(now, process_id, report.archive_progress):
+            self.is_retrying = False
+        if stall := self._scheduler.describe_stall(now, process_id):
+            return ArchiveResult(task_id, error=f"{report.info.machine} made {stall}")
         return None
 
     def _handle_failure(self, now: float, item: Item, result: ArchiveResult) -> None:
         """A record is never written twice under one name, so its failure ends the attempt."""
         self.last_error = result.error
         self._task_limit = max(1, self._task_limit // 2)  # The store may be overloaded.
-        self._failure_counts[item] += 1
-        count = self._failure_counts[item]
+        self._scheduler.double_timeout(item)
+        count = self._scheduler.delay_retry(now, item)
         # Once the record is written, the store is known, and another agent can read from it.
         is_other_store = result.is_other_store and not self._addition
         is_final = result.is_refusal or is_other_store or item == "publish"
         if is_final or count >= TASK_FAILURE_LIMIT:
             self.failure = result
         else:
-            self._queue[item] = now + count * self._context.config.retry_seconds
+            self._queue[item] = None
 
     def _handle_success(
         self,
-        now: float,
         record: ControlRecord,
         storage: StorageMap,
-        running: _RunningTask,
+        item: Item,
+        work: ArchiveWork,
         result: ArchiveResult,
     ) -> None:
         self._task_limit += 1
-        item, work = running.item, running.task.work
         if isinstance(work, PublishCopy):
             self._addition = work.addition
             # The cluster will release a milestone, which leaves these files as its only copy.
             for source in self.checkpoint.list_objects() if self.checkpoint.is_milestone else ():
-                self._queue[self._files[source.digest]] = now
+                self._queue[self._files[source.digest]] = None
         elif isinstance(item, StoredObject):
             if not result.intact_count:
                 del self._files[item.digest]
@@ -230,37 +211,37 @@ class CheckpointCopy:
                 )
                 self.failure = ArchiveResult(self._task_id, error=self.last_error)
         elif result.inventory:
-            self._plan_files(now, record, storage, result.inventory)
+            self._plan_files(record, storage, result.inventory)
         elif isinstance(item, int):
             kept = self._kept_segments[item]
             damaged = [segment for segment in kept if not segment.is_gap][result.intact_count :]
             start = damaged[0].offset if damaged else sum(segment.size for segment in kept)
-            self._plan_output(now, record, storage, item, start)
+            self._plan_output(record, storage, item, start)
         elif isinstance(work, CopyObject) and (stored := result.stored):
             self._files[item] = self._planned[item] = stored
             if stored != work.existing:
                 self.written_bytes += stored.size
                 if work.existing:
                     self._damaged_files.append(work.existing)
-        if self._queue or self._running or self.failure:
+        if self._queue or self._scheduler.running or self.failure:
             return
         if self._addition:
             self.published = self._addition
         else:
-            self._queue["publish"] = now
+            self._queue["publish"] = None
 
     def _plan_files(
-        self, now: float, record: ControlRecord, storage: StorageMap, inventory: ArchiveInventory
+        self, record: ControlRecord, storage: StorageMap, inventory: ArchiveInventory
     ) -> None:
         self.inventory = inventory
         for stored in self.checkpoint.list_objects():
-            self._plan_file(now, stored.digest)
+            self._plan_file(stored.digest)
         for rank in range(len(self.checkpoint.parts)):
             kept = self._kept_segments[rank] = self._list_kept_segments(record, storage, rank)
             if kept and self.verifies_output:
-                self._queue[rank] = now
+                self._queue[rank] = None
             else:
-                self._plan_output(now, record, storage, rank, sum(s.size for s in kept))
+                self._plan_output(record, storage, rank, sum(s.size for s in kept))
 
     def _list_kept_segments(
         self, record: ControlRecord, storage: StorageMap, rank: int
@@ -287,7 +268,7 @@ class CheckpointCopy:
         return segments
 
     def _plan_output(
-        self, now: float, record: ControlRecord, storage: StorageMap, rank: int, start: int
+        self, record: ControlRecord, storage: StorageMap, rank: int, start: int
     ) -> None:
         missing = OutputRange(rank, start, self.checkpoint.parts[rank].output_size)
         gaps = self._gaps[rank] = self._list_gaps(record, storage, missing)
@@ -303,7 +284,7 @@ class CheckpointCopy:
             self.failure = ArchiveResult(self._task_id, error=self.last_error)
         for output in ranges:
             for item in _split_range(record, output):
-                self._plan_file(now, item)
+                self._plan_file(item)
 
     def _list_gaps(
         self, record: ControlRecord, storage: StorageMap, missing: OutputRange
@@ -322,13 +303,13 @@ class CheckpointCopy:
                 gaps.append(create_gap(*lost))
         return gaps
 
-    def _plan_file(self, now: float, item: bytes | OutputRange) -> None:
+    def _plan_file(self, item: bytes | OutputRange) -> None:
         """Queue item, unless an earlier attempt has read back a file that is still there."""
         stored = self._files.get(item)
         if stored and self._find_existing_file(stored) == stored:
             self._planned[item] = stored
         else:
-            self._planned[item], self._queue[item] = None, now
+            self._planned[item], self._queue[item] = None, None
 
     def _find_existing_file(self, stored: StoredObject) -> StoredObject | None:
         assert self.inventory
@@ -388,7 +369,7 @@ class CheckpointCopy:
         for rank, segment in sorted(segments, key=lambda entry: (entry[0], entry[1].offset)):
             outputs[rank] = (*outputs.get(rank, ()), segment)
         addition = create_archive_record(record, self.checkpoint, {}).replace_objects(files)
-        return replace(addition, outputs=outputs)
+        return addition.replace_index(outputs=outputs)
 
 
 def list_segments(record: ControlRecord, output: OutputRange) -> list[OutputSegment]:

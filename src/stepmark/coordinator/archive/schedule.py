@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.coordinator.archive.agent_ranking import AgentRanking
 from stepmark.coordinator.archive.checkpoint_copy import CheckpointCopy
 from stepmark.coordinator.checkpoint.placement import StorageMap
@@ -118,7 +119,7 @@ class ArchiveSchedule:
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
         """Note a copy that has ended. The caller must propose the result."""
         state, final_error, self._final_error = record.archive, self._final_error, ""
-        if not (record.outcome or record.cleared_outcome):
+        if not (record.outcome or record.launch.cleared_outcome):
             state = reopen_archive(state)
         elif state.final_error and record.outcome:  # Serving machines may have restored it.
             state = replace(state, is_final=True)
@@ -132,21 +133,23 @@ class ArchiveSchedule:
         if self._rolled_back_time and not self._may_apply_rollbacks(record):
             state = replace(state, step=None, unix_time=self._rolled_back_time)
             state = replace(state, published_sequence=state.published_sequence or 1)
-        if record is not self._committed or not self.copy:
+        if record != self._committed or not self.copy:
             state = replace(state, source_keys=self._list_source_keys(record))
         if self.copy and self.copy.published:
-            return self._complete_copy(replace(record, archive=state), self.copy, elapsed_seconds)
+            return self._complete_copy(
+                record.replace_index(archive=state), self.copy, elapsed_seconds
+            )
         if final_error and record.outcome:
             state = replace(state, is_final=True, final_error=final_error)
             self._outdated_version = record.version
             self._set_copy(None)
-        return record if state == record.archive else replace(record, archive=state)
+        return record if state == record.archive else record.replace_index(archive=state)
 
     def update_version_vector(self, record: ControlRecord) -> ControlRecord:
         """Call it for every write, also without an archive, which a later launch may add."""
         entry = {self._context.info.launch_id: record.version.sequence}
         state = replace(record.archive, version_vector=record.archive.version_vector | entry)
-        return replace(record, archive=state)
+        return record.replace_index(archive=state)
 
     def _is_deferred(self, record: ControlRecord) -> bool:
         """Whether the archive is known to hold rolled-back checkpoints that must stay for now."""
@@ -178,7 +181,7 @@ class ArchiveSchedule:
             sources += task.work.sources if isinstance(task.work, CopyObject) else ()
         attempts = {stored.key[:2] for stored in sources}
         related = tuple(c for c in record.checkpoints if attempts & c.object_summary.attempts)
-        live_keys = {s.key for s in replace(record, checkpoints=related).iterate_objects()}
+        live_keys = {s.key for s in record.replace_index(checkpoints=related).iterate_objects()}
         return tuple(sorted({stored.key for stored in sources} - live_keys))
 
     def _complete_copy(
@@ -211,7 +214,7 @@ class ArchiveSchedule:
         if has_outcome and is_verified and step == record.get_committed_step():
             errors = (_describe_unreadable(c) for c in checkpoints if c.is_milestone)
             state = replace(state, is_final=True, final_error=next(errors, ""))
-        record = replace(record, checkpoints=checkpoints, archive=state)
+        record = record.replace_index(checkpoints=checkpoints, archive=state)
         return retire_checkpoints(self._context, record)
 
     def _advance_copy(
@@ -275,8 +278,11 @@ class ArchiveSchedule:
         )
 
     def _handle_failure(self, now: float, step: int, error: str) -> None:
-        doublings = min(self._failure_count, MAX_RETRY_DOUBLINGS)
-        self._retry_time = now + self._context.config.retry_seconds * 2**doublings
+        self._retry_time = now + compute_backoff_seconds(
+            self._context.config.retry_seconds,
+            self._failure_count,
+            max_exponent=MAX_RETRY_DOUBLINGS,
+        )
         self._error, self._failure_count = error, self._failure_count + 1
         self._has_failed_since_end = self._end_time is not None
         self._context.log_event("archive_failed", step=step, message=error)

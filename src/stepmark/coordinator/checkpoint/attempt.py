@@ -3,8 +3,6 @@
 import statistics
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import append_checkpoint
@@ -125,7 +123,7 @@ class CheckpointAttempt:
                 )
             )
         self._check_reused_objects(record, storage)
-        accepted_lost_keys = self._check_output(replace(record, outputs=outputs))
+        accepted_lost_keys = self._check_output(record.replace_index(outputs=outputs))
         added = Checkpoint(
             snapshot.step,
             self._generation,
@@ -136,15 +134,13 @@ class CheckpointAttempt:
             named_code=_merge_names(u.snapshot.named_code for u in self.uploads),
             unsaved_variables=_merge_names(u.snapshot.unsaved_variables for u in self.uploads),
             process_local=_merge_names(u.snapshot.process_local for u in self.uploads),
-            environment=snapshot.environment or record.launch_environment or {},
+            environment=snapshot.environment or record.launch.environment or {},
             input_fingerprint=snapshot.input_fingerprint,
         )
-        return replace(
-            append_checkpoint(self._context, record, added).adopt_fingerprints(added),
-            outputs=outputs,
-            accepted_lost_keys=accepted_lost_keys,
-            finished=False,
-            running_generation=0 if snapshot.held else record.running_generation,
+        return (
+            append_checkpoint(self._context, record, added)
+            .adopt_fingerprints(added)
+            .replace_index(outputs=outputs, accepted_lost_keys=accepted_lost_keys)
         )
 
     def compute_snapshot_metrics(self) -> dict[str, float]:
@@ -213,12 +209,16 @@ class CheckpointAttempt:
         """Return the keys of the segments whose loss is accepted. All others must be readable."""
         assert self.confirmation
         segments = [segment for segments in record.outputs.values() for segment in segments]
-        accepted_keys = {s.stored.key for s in segments}.intersection(record.accepted_lost_keys)
+        accepted_keys = {s.stored.key for s in segments}.intersection(
+            record.index.accepted_lost_keys
+        )
         for segment in segments:
             if segment.stored.key in accepted_keys:
                 continue
             try:
-                if problem := self.confirmation.find_output_problem(segment, record.node_names):
+                if problem := self.confirmation.find_output_problem(
+                    segment, record.membership.node_names
+                ):
                     raise AttemptFailed(problem)
             except (AttemptFailed, CorruptionError):
                 if not may_accept_lost_output(self._context, record):

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.intervals import (
@@ -62,7 +63,9 @@ class Checkpoints(Committer):
 
     def get_intervals(self, record: ControlRecord) -> Intervals:
         config = self._context.config
-        if record.running_generation != self._generation:  # No local snapshot would be eligible.
+        if (
+            record.launch.running_generation != self._generation
+        ):  # No local snapshot would be eligible.
             config = replace(config, local_snapshots=False, snapshot_seconds=None)
         return choose_intervals(config, record, self._measurements.costs)
 
@@ -152,7 +155,7 @@ class Checkpoints(Committer):
     ) -> ControlRecord:
         """Add the manifest if it is ready. The caller must propose the result."""
         updated = self._add_manifest(now, record, reports, storage)
-        if self.attempt and updated is not record:
+        if self._is_proposed():
             self._measurements.update_slow_machines(reports)
             self._proposed_reports = reports
         return updated
@@ -191,7 +194,7 @@ class Checkpoints(Committer):
             or config.checkpoint_seconds
             or self._request_interval_seconds
         )
-        observed_seconds = estimate_seconds_between_failures(record.failure_log)
+        observed_seconds = estimate_seconds_between_failures(record.diagnostics.failure_log)
         mean_seconds = min(config.seconds_between_failures, observed_seconds)
         if self.get_intervals(record).snapshot_seconds:
             mean_seconds /= estimate_machine_loss_share(record)
@@ -211,11 +214,11 @@ class Checkpoints(Committer):
         return now - self._hold_time >= timeout
 
     def _get_retry_delay(self) -> float:
-        return min(0.1 * 2.0 ** min(self._abort_count, 10), 10.0)
+        return compute_backoff_seconds(0.1, self._abort_count, max_seconds=10.0)
 
     def _get_timeout(self) -> float:
         timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
-        return timeout * 2.0 ** min(self._abort_count, 6)
+        return compute_backoff_seconds(timeout, self._abort_count, max_exponent=6)
 
     def _open_next_attempt(self, attempt: CheckpointAttempt, reports: list[AgentReport]) -> None:
         """The uploading snapshot must be complete, because the next one replaces an older set."""

@@ -7,7 +7,7 @@ from collections.abc import Callable, Set
 from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.protocol.agent import AgentReport, Permit
+from stepmark.protocol.agent import AgentReport, Permit, Snapshot
 from stepmark.quorum.record import ControlRecord
 
 
@@ -37,6 +37,10 @@ class Committer(abc.ABC):
 
     def list_uploading_attempts(self) -> list[int]:
         return [self.attempt.number] if self.attempt and self.attempt.first_snapshot else []
+
+    def get_proposed_snapshot(self) -> Snapshot | None:
+        """Return that of rank 0 if a record that is not committed yet has the manifest."""
+        return self.attempt.uploads[0].snapshot if self.attempt and self._is_proposed() else None
 
     def abort_if_stored_on(self, now: float, drained_nodes: Set[int]) -> None:
         """An agent may have started its upload just before it learned of the drain."""

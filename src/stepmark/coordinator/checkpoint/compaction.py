@@ -2,8 +2,6 @@
 
 from collections.abc import Collection
 
-from msgspec.structs import replace
-
 from stepmark.protocol.agent import Rewrite
 from stepmark.quorum.record import ControlRecord, ObjectKey, OutputSegment, StoredObject
 
@@ -36,5 +34,5 @@ def apply_merge(record: ControlRecord, rewrite: Rewrite, stored: StoredObject) -
         if [(s.stored, s.size) for s in segments[start : start + count]] == expected:
             merged = OutputSegment(segments[start].offset, stored.size, stored)
             segments = (*segments[:start], merged, *segments[start + count :])
-            return replace(record, outputs={**record.outputs, rank: segments})
+            return record.replace_index(outputs={**record.outputs, rank: segments})
     return record

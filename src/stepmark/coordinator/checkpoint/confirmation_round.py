@@ -61,7 +61,7 @@ class ConfirmationRound:
         """A node that lost its identity answers for it, as it does in a read."""
         successors = find_successors(record, self._context.registry.storage)
         self._excluded_nodes = excluded_nodes
-        accepted_keys = set(record.accepted_lost_keys)
+        accepted_keys = set(record.index.accepted_lost_keys)
         for stored in record.iterate_output_objects():
             if stored.key in accepted_keys:
                 continue

@@ -35,7 +35,7 @@ class Intervals(NamedTuple):
 
 def estimate_machine_loss_share(record: ControlRecord) -> float:
     """Return p, the share of failures that lose a machine's memory. It starts at one half."""
-    return (record.machine_loss_count + 1) / (record.failure_count + 2)
+    return (record.diagnostics.machine_loss_count + 1) / (record.diagnostics.failure_count + 2)
 
 
 def estimate_seconds_between_failures(log: FailureLog) -> float:
@@ -57,7 +57,7 @@ def choose_intervals(config: JobConfig, record: ControlRecord, costs: Checkpoint
         return Intervals(0.0, None)  # The first checkpoint measures the cost.
     cost, local_cost, latency = costs
     share, local_seconds = estimate_machine_loss_share(record), config.snapshot_seconds
-    observed_seconds = estimate_seconds_between_failures(record.failure_log)
+    observed_seconds = estimate_seconds_between_failures(record.diagnostics.failure_log)
     if observed_seconds < config.seconds_between_failures:
         config = replace(config, seconds_between_failures=observed_seconds)
     # A checkpoint must commit before the next failure, whatever it costs.

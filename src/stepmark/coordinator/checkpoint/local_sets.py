@@ -13,8 +13,7 @@ import enum
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from stepmark.coordinator.checkpoint.attempt import CheckpointAttempt
 from stepmark.coordinator.checkpoint.committer import Committer
@@ -36,6 +35,14 @@ class SetPhase(enum.Enum):
     PROPOSED = "The write that names the generation is in flight or committed."
 
 
+class SetResolution(NamedTuple):
+    """The previous generation's set is committed with this write, or never."""
+
+    running_generation: int
+    follows_failure: bool
+    lacks_rank: bool
+
+
 def list_local_sets(record: ControlRecord, reports: Iterable[AgentReport]) -> list[LocalSet]:
     """Return the eligible sets, complete or not, that are newer than the last commit."""
     newest = record.get_newest_checkpoint()
@@ -45,7 +52,7 @@ def list_local_sets(record: ControlRecord, reports: Iterable[AgentReport]) -> li
             return []
         for local in report.local_snapshots:
             is_newer = newest is None or local.step > newest.step
-            if is_newer and local.generation == record.running_generation:
+            if is_newer and local.generation == record.launch.running_generation:
                 sets[local.attempt, local.step][local.rank] = (report.info.process_id, local)
     return [dict(sets[key][rank] for rank in sorted(sets[key])) for key in sorted(sets)]
 
@@ -59,7 +66,7 @@ class SetCommit(Committer):
     ) -> None:
         super().__init__(context, record.version.generation, allocate_attempt)
         self._name = self._generation if context.config.uses_local_snapshots else 0
-        is_named = record.running_generation == self._name
+        is_named = record.launch.running_generation == self._name
         self.phase = SetPhase.PROPOSED if is_named else SetPhase.SEARCHING
         self.snapshots: LocalSet = {}
         self._reports: list[AgentReport] = []
@@ -67,7 +74,7 @@ class SetCommit(Committer):
         self._storage_deadline: float | None = None
 
     def is_complete(self, record: ControlRecord) -> bool:
-        return record.running_generation == self._name
+        return record.launch.running_generation == self._name
 
     def advance_commit(
         self, now: float, record: ControlRecord, can_store: bool, may_wait: bool
@@ -88,20 +95,14 @@ class SetCommit(Committer):
 
     def update_record(
         self, now: float, record: ControlRecord, storage: StorageMap
-    ) -> ControlRecord:
-        """Name the generation, with the manifest if there is one. The caller must propose it."""
+    ) -> tuple[ControlRecord, SetResolution | None]:
+        """Add the manifest if it is ready. The caller must propose it with the resolution."""
         record = self._add_manifest(now, record, self._reports, storage)
         if not (self._is_proposed() or self.phase is SetPhase.ABANDONED):
-            return record
-        is_failure = bool(self.attempt or record.running_generation)
+            return record, None
         self.phase = SetPhase.PROPOSED
-        return replace(
-            record,
-            running_generation=self._name,
-            failure_count=record.failure_count + is_failure,
-            machine_loss_count=record.machine_loss_count
-            + (is_failure and self._lacks_rank(record)),
-        )
+        follows_failure = bool(self.attempt or record.launch.running_generation)
+        return record, SetResolution(self._name, follows_failure, self._lacks_rank(record))
 
     def _search_sets(
         self, now: float, record: ControlRecord, can_store: bool, may_wait: bool
@@ -134,7 +135,7 @@ class SetCommit(Committer):
         may_complete = len(registry.agents) < record.world_size or (
             sets and is_restarting and self._lacks_rank(record)
         )
-        if not (record.running_generation and may_complete and may_wait):
+        if not (record.launch.running_generation and may_complete and may_wait):
             self.phase = SetPhase.ABANDONED
 
     def _is_agent_starting(self, now: float) -> bool:

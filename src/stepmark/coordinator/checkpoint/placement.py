@@ -131,12 +131,12 @@ class StorageMap:
 
     def resolve_holders(self, record: ControlRecord, node_ids: Iterable[int]) -> tuple[Holder, ...]:
         """A node that lost its identity answers for it: with the fragment, or that it is lost."""
-        if self._successor_names is not record.node_names:
-            self._successor_names = record.node_names
+        if self._successor_names is not record.membership.node_names:
+            self._successor_names = record.membership.node_names
             self._successors = find_successors(record, self._nodes)
         holders = []
         for node_id in dict.fromkeys(node_ids):
-            name = record.node_names[node_id]
+            name = record.membership.node_names[node_id]
             if report := self._nodes.get(node_id) or self._successors.get(node_id):
                 holders.append(Holder(node_id, name, report.info.address, report.disk_is_healthy))
             else:

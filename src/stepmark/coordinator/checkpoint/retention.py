@@ -31,9 +31,9 @@ def append_checkpoint(
     if is_skipped:
         context.log_event("milestone_skipped", step=added.step)
     added = replace(added, is_milestone=is_milestone and not is_skipped)
-    count = record.skipped_milestone_count + is_skipped
-    record = replace(
-        record, checkpoints=(*record.checkpoints, added), skipped_milestone_count=count
+    count = record.index.skipped_milestone_count + is_skipped
+    record = record.replace_index(
+        checkpoints=(*record.checkpoints, added), skipped_milestone_count=count
     )
     return retire_checkpoints(context, record)
 
@@ -43,7 +43,7 @@ def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> Co
     leases = context.leases
     steps = {*(c.step for c in newest), *leases.list_steps(), leases.archiving_step}
     kept = (c for c in record.checkpoints if c.pinned or c.is_milestone or c.step in steps)
-    return replace(record, checkpoints=tuple(kept))
+    return record.replace_index(checkpoints=tuple(kept))
 
 
 def count_stored_bytes(objects: Iterable[StoredObject]) -> int:

@@ -5,7 +5,7 @@ a commit then replaces the old objects with the new one.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,13 +16,13 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.repair_scope import choose_repair_scope
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_loss_accepted
+from stepmark.coordinator.tasks import TaskScheduler
 from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import Holder, Rewrite
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
 
 IMPORT_FAILURE_LIMIT = 3
 """Of the reads that find one object of the archive missing or damaged."""
-MAX_BACKOFF_EXPONENT = 6
 STALL_TIMEOUTS = 6
 """A task without progress then goes to another agent. Each stall doubles this for its object."""
 AVOID_TIMEOUTS = 120
@@ -35,8 +35,6 @@ Plan = tuple[tuple[StoredObject, ...], tuple[int, ...]]
 @dataclass
 class _Task:
     rewrite: Rewrite
-    progress_time: float
-    progress: int = 0
     stored: StoredObject | None = None
     confirmation: HolderConfirmation | None = None
     is_ready: bool = False
@@ -47,8 +45,6 @@ class Rewrites:
     def __init__(
         self, context: CoordinatorContext, generation: int, allocate_attempt: Callable[[], int]
     ) -> None:
-        self.tasks: dict[int, _Task] = {}
-        """By the process id of the agent."""
         self.has_garbage = False
         self.redundancy: int | None = None
         self.import_count = 0
@@ -61,10 +57,10 @@ class Rewrites:
         self._has_deadline = False
         self._live_keys: set[ObjectKey] = set()
         self._planned_for: tuple[object, ...] = ()
-        self._retry_times: dict[ObjectKey, float] = {}
-        self._failure_counts: Counter[ObjectKey] = Counter()
+        self._scheduler = TaskScheduler[ObjectKey, _Task](
+            STALL_TIMEOUTS * context.config.failure_timeout, 2 * context.config.retry_seconds
+        )
         self._damage_counts: Counter[ObjectKey] = Counter()
-        self._stall_counts: Counter[ObjectKey] = Counter()
         self._agent_failure_times: dict[int, float] = {}
         self._successful_agents: set[int] = set()
 
@@ -72,6 +68,11 @@ class Rewrites:
     def is_evacuating(self) -> bool:
         """Whether objects are leaving nodes that got SIGTERM, and the last task has not failed."""
         return self._has_deadline and bool(self.tasks) and not self.last_error
+
+    @property
+    def tasks(self) -> Mapping[int, _Task]:
+        """By the process id of the agent."""
+        return self._scheduler.running
 
     def plan_tasks(
         self,
@@ -96,17 +97,16 @@ class Rewrites:
         keys = [source.key for task in self.tasks.values() for source in task.rewrite.sources]
         nodes = self._context.registry.storage
         scope = choose_repair_scope(record, nodes, keys, is_repairable)
-        examined = replace(record, checkpoints=scope.checkpoints)
+        examined = record.replace_index(checkpoints=scope.checkpoints)
         objects = {stored.key: stored for stored in examined.iterate_objects()}
         self._live_keys = set(objects)
         for task in self.tasks.values():
             if self._has_live_sources(task):  # A holder may have returned, or moved.
                 holders = _resolve_holders(record, storage, task.rewrite.sources)
                 task.rewrite = replace(task.rewrite, holders=holders)
-        self._retry_times = {key: t for key, t in self._retry_times.items() if key in objects}
-        for counts in (self._failure_counts, self._damage_counts, self._stall_counts):
-            for key in counts.keys() - self._live_keys:
-                del counts[key]
+        self._scheduler.retain_items(objects)
+        for key in self._damage_counts.keys() - self._live_keys:
+            del self._damage_counts[key]
         redundancies = {key: storage.get_reported_redundancy(s) for key, s in objects.items()}
         lost_output = {
             stored.key
@@ -149,22 +149,24 @@ class Rewrites:
         agent_count = len(self._context.registry.agents) or len(spares)
         limit = agent_count if self.import_count or self._has_deadline else max(2, agent_count // 8)
         agents = self._choose_agents(now, spares, ranks)
-        idle_agents = [key for key in reversed(agents) if key not in self.tasks]
         busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
-        for sources, sizes in self._plans:
-            if not idle_agents or len(self.tasks) >= limit:
-                break
-            if any(s.key in busy or now < self._retry_times.get(s.key, now) for s in sources):
-                continue
+        due_plans = (
+            (sources, sizes)
+            for sources, sizes in self._plans
+            if all(s.key not in busy and self._scheduler.is_due(now, s.key) for s in sources)
+        )
+        for process_id, (sources, sizes) in self._scheduler.match_agents(due_plans, agents, limit):
             busy.update(source.key for source in sources)
             key = ObjectKey(self._generation, self._allocate_attempt(), *sources[0].key[2:])
             holders = _resolve_holders(record, storage, sources)
             segments = record.outputs.get(key.rank, ())
             offset = next((s.offset for s in segments if s.stored == sources[0]), 0)
             # The archive may have moved. The digests refuse the objects of another one.
-            url = record.archive_url and (self._context.config.archive_url or record.archive_url)
+            url = record.index.archive_url and (
+                self._context.config.archive_url or record.index.archive_url
+            )
             rewrite = Rewrite(key, sources, sizes, holders, url, offset)
-            self.tasks[idle_agents.pop()] = _Task(rewrite, now)
+            self._scheduler.start_task(now, process_id, sources[0].key, _Task(rewrite))
 
     def update_record(
         self, record: ControlRecord, keys_in_use: Set[ObjectKey] = frozenset()
@@ -176,7 +178,7 @@ class Rewrites:
                 continue
             if any(source.key in keys_in_use for source in task.rewrite.sources):
                 continue
-            del self.tasks[process_id]
+            self._scheduler.end_task(process_id)
             self._agent_failure_times.pop(process_id, None)
             self.last_error = ""
             self.has_garbage = True
@@ -207,15 +209,13 @@ class Rewrites:
     def _cancel_stalled_task(self, now: float, agents: Iterable[int]) -> None:
         """Without another agent, the task goes on: it may only be slow."""
         for process_id, task in self.tasks.items():
-            key = task.rewrite.sources[0].key
-            timeout = STALL_TIMEOUTS * self._context.config.failure_timeout
-            timeout *= 2 ** self._stall_counts[key]
-            if task.confirmation is None and now - task.progress_time > timeout:
-                error = f"no progress for {timeout:g} s"
+            if task.confirmation is None and (
+                error := self._scheduler.describe_stall(now, process_id)
+            ):
                 if all(agent in self.tasks for agent in agents):
                     self.last_error = self._describe_error(process_id, error)
                 else:
-                    self._stall_counts[key] += 1
+                    self._scheduler.double_timeout(task.rewrite.sources[0].key)
                     self._end_failed_task(now, process_id, error)
                 return
 
@@ -235,8 +235,7 @@ class Rewrites:
         if task.confirmation is None:
             if report is None:
                 return "the agent failed"
-            if report.rewrite_progress != task.progress:
-                task.progress, task.progress_time = report.rewrite_progress, now
+            self._scheduler.observe_progress(now, process_id, report.rewrite_progress)
             if report.rewrite is None or report.rewrite.key != key:
                 return None
             if (stored := report.rewrite.stored) is None:
@@ -249,7 +248,7 @@ class Rewrites:
         return task.confirmation.error
 
     def _end_failed_task(self, now: float, process_id: int, error: str) -> None:
-        task = self.tasks.pop(process_id)
+        task = self._scheduler.end_task(process_id)
         self.has_garbage = True
         if not self._has_live_sources(task):
             return
@@ -266,17 +265,16 @@ class Rewrites:
         self._end_failed_task(now, process_id, error)
         if source.key not in self._live_keys:
             return
-        self._failure_counts[source.key] += 1
-        exponent = min(self._failure_counts[source.key], MAX_BACKOFF_EXPONENT)
-        self._retry_times[source.key] = now + self._context.config.retry_seconds * 2**exponent
+        self._scheduler.delay_retry(now, source.key)
         if source.holders or not task.is_source_damaged:
             return
         self._damage_counts[source.key] += self._is_archive_at_fault(record, process_id)
         if self._damage_counts[source.key] >= IMPORT_FAILURE_LIMIT:
             message = f"cannot import the archive: {self.last_error}"
-            if (url := self._context.config.archive_url) and url != record.archive_url:
+            if (url := self._context.config.archive_url) and url != record.index.archive_url:
                 message = (
-                    f"this job imports step {record.get_committed_step()} of {record.archive_url}; "
+                    f"this job imports step {record.get_committed_step()} "
+                    f"of {record.index.archive_url}; "
                     f"unless {url} is a copy of that, import it with an empty --dir. "
                     f"As a copy, it fails with: {self.last_error}"
                 )

@@ -1,7 +1,7 @@
 """Finds the ranks that cannot download a part although its holders report to the leader."""
 
 from stepmark.coordinator.checkpoint.placement import StorageMap
-from stepmark.coordinator.recovery.failures import BACKOFF_FACTOR, FailureDiagnosis, FailureHistory
+from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import Checkpoint
@@ -34,8 +34,7 @@ class BlockedRestores:
         if not (self.start_times and checkpoint and has_spare):
             return None
         key = ("restore", checkpoint.step)
-        backoff = BACKOFF_FACTOR ** self._history.counts[key]
-        timeout = BLOCKED_TIMEOUTS * self._failure_timeout * backoff
+        timeout = self._history.extend_timeout(BLOCKED_TIMEOUTS * self._failure_timeout, *key)
         ranks = tuple(rank for rank, time in self.start_times.items() if now - time >= timeout)
         if not ranks:
             return None

@@ -40,11 +40,11 @@ class FailureRecorder:
 
     def start_generation(self, now: float, record: ControlRecord) -> None:
         """Continue the record's log and timeline if another leader or job has written them."""
-        is_imported = record.timeline and not self.log.generation
-        if is_imported or record.failure_log.generation > self.log.generation:
-            self.log, self.reached_step = record.failure_log, 0
+        is_imported = record.diagnostics.timeline and not self.log.generation
+        if is_imported or record.diagnostics.failure_log.generation > self.log.generation:
+            self.log, self.reached_step = record.diagnostics.failure_log, 0
             self._inherited_agents = {}
-            self._context.events.continue_timeline(record.timeline)
+            self._context.events.continue_timeline(record.diagnostics.timeline)
             self._stored_event_count = self._count_stored_events()
             if self.log.leader_machine:
                 self._add_interruption_time()
@@ -81,12 +81,12 @@ class FailureRecorder:
         context, log = self._context, self.log
         processes = [context.info, *context.registry.list_processes()]
         live = dict.fromkeys((info.machine for info in processes), True)
-        known = log.liveness if log.launch_generation == record.launch_generation else {}
+        known = log.liveness if log.launch_generation == record.launch.first_generation else {}
         dead = [name for name in known if name not in live][-MAX_DEAD_MACHINES:]
         for name in {info.machine for info in processes if info.process_id in draining}:
             del live[name]
         liveness = dict.fromkeys(dead, False) | live
-        self.log = replace(log, launch_generation=record.launch_generation, liveness=liveness)
+        self.log = replace(log, launch_generation=record.launch.first_generation, liveness=liveness)
         if self._inherited_agents:
             self._check_inherited_agents(draining)
 
@@ -139,7 +139,7 @@ class FailureRecorder:
 
     def needs_write(self, record: ControlRecord) -> bool:
         """A wait is written too, or it would start again with each new leader."""
-        log, stored = self.log, record.failure_log
+        log, stored = self.log, record.diagnostics.failure_log
         running_seconds = log.running_seconds - stored.running_seconds
         idle_seconds = log.elapsed_seconds - stored.elapsed_seconds - running_seconds
         has_new_events = self._count_stored_events() != self._stored_event_count
@@ -155,7 +155,7 @@ class FailureRecorder:
         leader_machine = "" if is_ending else self._context.info.machine
         rank_agents = {} if is_ending else self._inherited_agents | self.log.rank_agents
         log = replace(self.log, leader_machine=leader_machine, rank_agents=rank_agents)
-        return replace(record, failure_log=log)
+        return record.replace_diagnostics(failure_log=log)
 
     def _inherit_agents(self, now: float) -> None:
         """At the election, a dead agent may not have timed out, nor a live one have connected."""

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.coordinator.scheduling.assignment import Link
 from stepmark.protocol.agent import AgentReport, Failure
 from stepmark.protocol.config import JobConfig
@@ -55,6 +56,9 @@ class FailureHistory:
     longest_tolerated_wait: float = 0.0
     trial_end_step: int = -1
     """No checkpoint becomes due until the trial restore has repeated this step."""
+
+    def extend_timeout(self, timeout: float, cause: str, step: int) -> float:
+        return compute_backoff_seconds(timeout, self.counts[cause, step], factor=BACKOFF_FACTOR)
 
     def take_evicted_agents(self) -> set[int]:
         evicted, self.evicted = self.evicted, set()
@@ -230,7 +234,7 @@ class FailureDetector:
                 lagging.append(rank)
             if delay >= (timeout + compute_seconds) / 2:
                 suspected.append(rank)
-            limit = ALL_RANKS_TIMEOUT_SECONDS * self._get_backoff("straggler", report)
+            limit = self._extend_timeout(ALL_RANKS_TIMEOUT_SECONDS, report)
             hung_seconds = min(stalled_seconds, now - self._store_error_time)
             if delay >= timeout or hung_seconds >= max(limit, self._get_timeout(report, 0.0)):
                 overdue.append(rank)
@@ -251,15 +255,14 @@ class FailureDetector:
 
     def _get_compute_seconds(self, report: AgentReport, delay: float) -> float:
         """Return the part of delay that counts as the rank's own work, and not as a stall."""
-        limit = COMPUTE_TIMEOUT_SECONDS * self._get_backoff("straggler", report)
+        limit = self._extend_timeout(COMPUTE_TIMEOUT_SECONDS, report)
         if report.progress.suspended or delay >= limit:
             return 0.0
         seconds = max(0.0, delay - report.idle_seconds)
         return 0.0 if self._config.step_timeout and seconds < CPU_SAMPLE_SECONDS else seconds
 
-    def _get_backoff(self, cause: str, report: AgentReport) -> float:
-        exponent: int = min(self._history.counts[cause, report.progress.step], 32)
-        return BACKOFF_FACTOR**exponent
+    def _extend_timeout(self, timeout: float, report: AgentReport) -> float:
+        return self._history.extend_timeout(timeout, "straggler", report.progress.step)
 
     def _get_timeout(self, report: AgentReport, rollback_seconds: float) -> float:
         config, progress = self._config, report.progress
@@ -273,7 +276,7 @@ class FailureDetector:
             timeout = max(timeout, STARTUP_TIMEOUT_SECONDS)
         if report.store_error and not config.step_timeout:
             timeout = max(timeout, STORE_OUTAGE_TIMEOUTS * config.failure_timeout)
-        timeout *= self._get_backoff("straggler", report)
+        timeout = self._extend_timeout(timeout, report)
         return max(timeout, 2 * self._history.longest_tolerated_wait)
 
     def _check_links(self, now: float, reports: list[AgentReport]) -> FailureDiagnosis | None:
@@ -286,7 +289,8 @@ class FailureDetector:
             return None
         if min(waiting.values()) < 0:  # An external collective reports no progress of its own.
             first = reports[0]
-            if first.stalled_seconds < timeout * BACKOFF_FACTOR * self._get_backoff("link", first):
+            limit = self._history.extend_timeout(timeout, "link", first.progress.step)
+            if first.stalled_seconds < BACKOFF_FACTOR * limit:
                 return None
             self._history.counts["link", first.progress.step] += 1
         rank = max(

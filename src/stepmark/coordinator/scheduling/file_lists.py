@@ -12,7 +12,7 @@ from stepmark.quorum.record import ControlRecord
 def record_file_lists(record: ControlRecord, reports: Iterable[AgentReport]) -> ControlRecord:
     """Return record itself unless a proposal is new. The caller must propose another."""
     for request in (request for report in reports for request in report.file_list_requests):
-        file_list, file_lists = request.proposal, record.launch_file_lists
+        file_list, file_lists = request.proposal, record.launch.file_lists
         is_current = request.generation == record.version.generation
         if file_list is None or not is_current or request.key in file_lists:
             continue
@@ -22,14 +22,14 @@ def record_file_lists(record: ControlRecord, reports: Iterable[AgentReport]) -> 
         size = sum(len(other.packed_sizes or b"") for other in (file_list, *file_lists.values()))
         if size > MAX_PACKED_BYTES:
             file_list = replace(file_list, packed_sizes=b"")
-        record = replace(record, launch_file_lists=file_lists | {request.key: file_list})
+        record = record.replace_launch(file_lists=file_lists | {request.key: file_list})
     return record
 
 
 def record_first_input(record: ControlRecord, reports: Iterable[AgentReport]) -> ControlRecord:
     """Keep the loader's fingerprint until a checkpoint has it. It covers any kind of dataset."""
-    for report in () if record.checkpoints or record.input_fingerprint else reports:
+    for report in () if record.checkpoints or record.index.input_fingerprint else reports:
         first = report.first_input
         if first and first.fingerprint and first.generation == record.version.generation:
-            return replace(record, input_fingerprint=first.fingerprint)
+            return record.replace_index(input_fingerprint=first.fingerprint)
     return record

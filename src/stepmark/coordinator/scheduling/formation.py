@@ -4,14 +4,12 @@ from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.recovery.attribution import Quarantine, is_single_host
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import apply_moves, assign_ranks
-from stepmark.coordinator.scheduling.file_lists import record_file_lists, record_first_input
+from stepmark.coordinator.scheduling.file_lists import record_file_lists
 from stepmark.coordinator.scheduling.launches import is_recovery, list_accepted_changes
 from stepmark.coordinator.scheduling.requirements import (
     allow_mixed_arithmetic,
@@ -57,14 +55,14 @@ class GroupFormation:
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Add what the launch has fixed since the last write. The caller must propose it."""
         agents = self._context.registry.agents.values()
-        record = record_first_input(record_file_lists(record, agents), agents)
+        record = record_file_lists(record, agents)
         requirements, self._unrecorded_requirements = self._unrecorded_requirements, None
         fixed = get_requirements(self._context, record)
         requirements = requirements or (fixed and allow_mixed_arithmetic(record, fixed, agents))
         if requirements is None or requirements is fixed:
             return record
         options, environment = requirements.options, requirements.environment
-        return replace(record, launch_options=options, launch_environment=environment)
+        return record.replace_launch(options=options, environment=environment)
 
     def assign_ranks(
         self, now: float, record: ControlRecord, excluded: Collection[int]
@@ -102,7 +100,7 @@ class GroupFormation:
         checkpoint = record.get_newest_checkpoint()
         process_ids = self._choose_ranks(now, record, eligible_agents)
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
-        fingerprint = record.input_fingerprint
+        fingerprint = record.index.input_fingerprint
         if checkpoint is None and not fingerprint:
             fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
         evicted = history.take_evicted_agents()
@@ -121,10 +119,12 @@ class GroupFormation:
                 checkpoint_generation=checkpoint.generation if checkpoint else None,
                 reference=checkpoint.parts[rank].reference if checkpoint else b"",
                 is_recovery=recovers,
-                has_file_lists=bool(record.launch_file_lists),
-                lost_variables=tuple(v.name for v in record.lost_variables if not v.is_declared),
+                has_file_lists=bool(record.launch.file_lists),
+                lost_variables=tuple(
+                    v.name for v in record.diagnostics.lost_variables if not v.is_declared
+                ),
                 accepted_changes=accepted_changes,
-                may_precede_input=bool(checkpoint and checkpoint.step < record.input_step),
+                may_precede_input=bool(checkpoint and checkpoint.step < record.index.input_step),
                 options=requirements.options,
             )
             for rank, process_id in enumerate(process_ids)
@@ -166,7 +166,7 @@ class GroupFormation:
         checkpoint, history = record.get_newest_checkpoint(), self._history
         return assign_ranks(
             record.world_size,
-            apply_moves(eligible_agents, record.speeds.moves),
+            apply_moves(eligible_agents, record.diagnostics.speeds.moves),
             checkpoint,
             history.evicted,
             history.list_broken_links(now),

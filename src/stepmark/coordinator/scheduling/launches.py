@@ -4,10 +4,7 @@ A launch lasts until the job has an outcome, or until none of its launchers is l
 that starts meanwhile joins it. No rank is assigned before the record names the launch.
 """
 
-import math
 from collections.abc import Container
-
-from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.quorum.record import ControlRecord, ObjectKey, has_majority
@@ -19,8 +16,8 @@ def list_launcher_ids(context: CoordinatorContext) -> tuple[int, ...]:
 
 
 def is_launch_recorded(context: CoordinatorContext, record: ControlRecord) -> bool:
-    is_member = context.info.launch_id in record.launch_ids
-    return is_member or not context.registry.launch_ids.isdisjoint(record.launch_ids)
+    is_member = context.info.launch_id in record.launch.launch_ids
+    return is_member or not context.registry.launch_ids.isdisjoint(record.launch.launch_ids)
 
 
 def is_recovery(context: CoordinatorContext, record: ControlRecord) -> bool:
@@ -83,7 +80,7 @@ def list_accepted_changes(context: CoordinatorContext, record: ControlRecord) ->
     """--allow-change expires at the first commit of its launch."""
     if not is_launch_recorded(context, record):
         return context.config.allowed_changes
-    return () if record.get_launch_checkpoint() else record.allowed_changes
+    return () if record.get_launch_checkpoint() else record.launch.allowed_changes
 
 
 def may_accept_lost_output(context: CoordinatorContext, record: ControlRecord) -> bool:
@@ -92,28 +89,4 @@ def may_accept_lost_output(context: CoordinatorContext, record: ControlRecord) -
 
 
 def is_loss_accepted(context: CoordinatorContext, record: ControlRecord, key: ObjectKey) -> bool:
-    return key in record.accepted_lost_keys or may_accept_lost_output(context, record)
-
-
-def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
-    return replace(
-        record,
-        launch_generation=record.version.generation,
-        launch_ids=list_launcher_ids(context),
-        allowed_changes=context.config.allowed_changes,
-        launch_environment=None,
-        archive=replace(record.archive, elapsed_seconds=-math.inf),  # A copy is due.
-        input_fingerprint=record.input_fingerprint if record.checkpoints else {},
-        launch_file_lists={},
-    )
-
-
-def update_launch(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
-    """Add new launchers to the recorded launch, or start another."""
-    if not is_launch_recorded(context, record):
-        # Until there is an agent for each rank, a survivor of the recorded launch may report.
-        has_agents = len(context.registry.agents) >= record.world_size
-        return start_launch(context, record) if has_agents else record
-    launcher_ids = list_launcher_ids(context)
-    is_complete = set(launcher_ids).issubset(record.launch_ids)
-    return record if is_complete else replace(record, launch_ids=launcher_ids)
+    return key in record.index.accepted_lost_keys or may_accept_lost_output(context, record)

@@ -38,7 +38,7 @@ class Moves:
     def __init__(
         self, context: CoordinatorContext, history: FailureHistory, record: ControlRecord
     ) -> None:
-        self.speeds = record.speeds
+        self.speeds = record.diagnostics.speeds
         self.batch: list[Move] = []
         """The moves that wait for a held checkpoint."""
         self._context = context
@@ -87,7 +87,7 @@ class Moves:
     def _mark_failed_targets(self, record: ControlRecord, step: int) -> Speeds:
         """evaluate_moves clears the mark of a target that has kept its rank."""
         names = {move.target for move in self.speeds.moves}
-        failure_counts = count_failures(record.failure_log.entries)
+        failure_counts = count_failures(record.diagnostics.failure_log.entries)
         failed_targets = {
             report.info.machine: (FAILED_TARGET_SLOWNESS, step)
             for report in self._context.registry.agents.values()
@@ -110,7 +110,7 @@ class Moves:
     ) -> list[NodeInfo]:
         excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
         busy_machines = list_busy_machines(self._context, record)
-        failure_counts = count_failures(record.failure_log.entries)
+        failure_counts = count_failures(record.diagnostics.failure_log.entries)
         return [
             report.info
             for process_id, report in self._context.registry.agents.items()

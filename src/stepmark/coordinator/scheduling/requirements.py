@@ -29,7 +29,7 @@ def get_requirements(
     context: CoordinatorContext, record: ControlRecord
 ) -> LaunchRequirements | None:
     """Return None unless the record has fixed those of the launch that this coordinator leads."""
-    options, environment, outcome = record.launch_options, record.launch_environment, record.outcome
+    options, environment, outcome = record.launch.options, record.launch.environment, record.outcome
     is_other_launch = outcome is not None and context.info.launch_id not in outcome.launch_ids
     if options is None or environment is None or is_other_launch:
         return None
@@ -55,7 +55,9 @@ def allow_mixed_arithmetic(
     A new job has no arithmetic to change from, so there the option can only mean mixed machines.
     """
     expected = requirements.environment.get(ARITHMETIC_SETTING, MIXED_ARITHMETIC)
-    if expected == MIXED_ARITHMETIC or not _may_change_arithmetic(record, record.allowed_changes):
+    if expected == MIXED_ARITHMETIC or not _may_change_arithmetic(
+        record, record.launch.allowed_changes
+    ):
         return requirements
     environment = requirements.environment | {ARITHMETIC_SETTING: MIXED_ARITHMETIC}
     mixed = replace(requirements, environment=environment)
@@ -91,7 +93,7 @@ def _choose_options(
     context: CoordinatorContext, record: ControlRecord, agents: Collection[AgentReport]
 ) -> LaunchOptions:
     """Return those of most agents. The leader's own decide a tie."""
-    previous = record.launch_options or LaunchOptions(keep_checkpoints=record.get_keep_count())
+    previous = record.launch.options or LaunchOptions(keep_checkpoints=record.get_keep_count())
     counts = Counter({inherit_options(extract_options(context.config), previous): 0})
     for options, count in Counter(report.options for report in agents).items():
         counts[inherit_options(options, previous)] += count
@@ -103,7 +105,7 @@ def _choose_environment(
 ) -> dict[str, str]:
     """Return the checkpoint's environment; where it is free, that of most agents."""
     counts = Counter(
-        tuple(sorted(select_code_fingerprint(report.environment, record.environment).items()))
+        tuple(sorted(select_code_fingerprint(report.environment, record.index.environment).items()))
         for report in agents
         if report.environment is not None and report.load_error is None
     )
@@ -113,11 +115,13 @@ def _choose_environment(
     if _may_change_arithmetic(record, allowed_changes):
         allowed_changes = {*allowed_changes, ARITHMETIC_SETTING}
     fixed = {
-        name: value for name, value in record.environment.items() if name not in allowed_changes
+        name: value
+        for name, value in record.index.environment.items()
+        if name not in allowed_changes
     }
     changed = {name: value for name, value in common.items() if name in allowed_changes}
     # The ranks compare the libraries with the checkpoint's, so prefer the machines that have those.
-    libraries = select_libraries(record.environment)
+    libraries = select_libraries(record.index.environment)
     count = sum(n for items, n in counts.items() if select_libraries(dict(items)) == libraries)
     is_upgrade = any(LIBRARY_PREFIX + name in libraries for name in allowed_changes)
     if is_upgrade or count < record.world_size:
@@ -127,5 +131,5 @@ def _choose_environment(
 
 def _may_change_arithmetic(record: ControlRecord, allowed_changes: Collection[str]) -> bool:
     """A format before version 4 omits the fingerprint if the job has ever allowed a change."""
-    is_unknown = bool(record.checkpoints) and ARITHMETIC_SETTING not in record.environment
+    is_unknown = bool(record.checkpoints) and ARITHMETIC_SETTING not in record.index.environment
     return is_unknown or ARITHMETIC_SETTING in allowed_changes

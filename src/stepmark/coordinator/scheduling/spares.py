@@ -29,7 +29,7 @@ def list_busy_machines(context: CoordinatorContext, record: ControlRecord) -> li
 
 def get_slowness(record: ControlRecord, machine: str) -> float:
     step = record.checkpoints[-1].step if record.checkpoints else 0
-    return estimate_slowness(record.speeds, machine, step)
+    return estimate_slowness(record.diagnostics.speeds, machine, step)
 
 
 def list_spares(
@@ -52,8 +52,8 @@ def plan_spare_storage(
     config, nodes = context.config, context.registry.storage
     size = max((c.object_summary.stored_bytes for c in record.checkpoints), default=0)
     rank_machines = {report.info.machine for report in group.reports}
-    data_count = config.data_fragments or get_default_data_count(record.parity_count)
-    width = data_count + record.parity_count
+    data_count = config.data_fragments or get_default_data_count(record.membership.parity_count)
+    width = data_count + record.membership.parity_count
     is_colocated = any(report.info.machine in rank_machines for report in nodes.values())
     if not size or not is_colocated or len(nodes) <= width:
         return None
@@ -81,5 +81,5 @@ def plan_spare_storage(
     chosen = frozenset(node for node in shares if shares[node] >= share)
     share = min(share, (width - 1) / width / len(chosen))
     # A node holds at most one fragment of each object of its holder group.
-    share = min(share, 1 / width / max(1, len(record.holder_groups)))
+    share = min(share, 1 / width / max(1, len(record.membership.holder_groups)))
     return SpareStorage(chosen, share * width, RECEIVE_BYTES_PER_SECOND / share / record.world_size)

@@ -6,8 +6,6 @@ state's digests with each agent, and the next generation compares them when it g
 
 import enum
 
-from msgspec.structs import replace
-
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import ControlRecord
 
@@ -24,20 +22,22 @@ class TrialPhase(enum.Enum):
 
 def is_trial_resume(record: ControlRecord) -> bool:
     """Whether the newest checkpoint is the one from which the trial restore resumes."""
-    return bool(record.checkpoints) and record.checkpoints[-1].step == record.trial_step
+    return bool(record.checkpoints) and record.checkpoints[-1].step == record.launch.trial_step
 
 
 def withdraw_refused_trial(record: ControlRecord) -> ControlRecord:
     """A trial that failed the job before it found a difference is repeated by the next launch."""
     outcome = record.outcome
     is_refused = outcome is not None and outcome.state == "failed" and not outcome.blocking
-    return replace(record, trial_step=None) if is_refused and is_trial_resume(record) else record
+    return (
+        record.replace_launch(trial_step=None) if is_refused and is_trial_resume(record) else record
+    )
 
 
 class TrialRestore:
     def __init__(self, config: JobConfig, record: ControlRecord) -> None:
         self.phase = TrialPhase.WAITING
-        self.is_needed = record.trial_step is None
+        self.is_needed = record.launch.trial_step is None
         """If it is set after a trial, `update_record` withdraws that trial's note."""
         self._delay_seconds = config.trial_restore_seconds if config.replay_check else None
         self._longest_step_count = min(TRIAL_STEPS, config.milestone_steps or TRIAL_STEPS)
@@ -85,8 +85,6 @@ class TrialRestore:
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Note a complete trial, and withdraw the note if an operator's request cancels it."""
         step = record.checkpoints[-1].step if self.phase is TrialPhase.COMPLETE else None
-        if self._delay_seconds is None or not self.is_needed or step == record.trial_step:
+        if self._delay_seconds is None or not self.is_needed or step == record.launch.trial_step:
             return record
-        if step is None:
-            return replace(record, trial_step=None)
-        return replace(record, trial_step=step, running_generation=0)
+        return record.replace_launch(trial_step=step)

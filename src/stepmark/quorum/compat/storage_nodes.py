@@ -9,4 +9,7 @@ def list_storage_nodes(record: ControlRecord) -> Collection[int]:
     """Before format 5, a record names only its members and the holders of its objects."""
     if record.storage_nodes:
         return record.storage_nodes
-    return record.node_names.keys() - {*record.witnesses, *record.next_witnesses}
+    return record.membership.node_names.keys() - {
+        *record.membership.witnesses,
+        *record.membership.next_witnesses,
+    }

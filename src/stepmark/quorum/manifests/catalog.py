@@ -59,14 +59,16 @@ class Catalog:
             return record
         if record.catalog.digest != self.digest:
             raise RuntimeError(f"{record.version} does not name catalog {self.digest.hex()}")
-        return replace(record, checkpoints=self.checkpoints, outputs=self.outputs, catalog=None)
+        return replace(record, catalog=None).replace_index(
+            checkpoints=self.checkpoints, outputs=self.outputs
+        )
 
     def create_replicated_record(self, record: ControlRecord) -> ControlRecord:
         if not self.digest:
             return record
         headers = tuple(replace(newest, parts=(), shared=()) for newest in self.checkpoints[-1:])
         reference = CatalogReference(self.digest, record.find_newest_object())
-        return replace(record, checkpoints=headers, outputs={}, catalog=reference)
+        return replace(record, catalog=reference).replace_index(checkpoints=headers, outputs={})
 
 
 EMPTY_CATALOG = Catalog()

@@ -39,7 +39,7 @@ class StorageSet(NamedTuple):
             return False
         count_copies = get_tolerance(record).count_fragments
         count = count_copies(domain for node, domain in self.domains.items() if node in holders)
-        return count >= min(record.parity_count + 1, count_copies(self.domains.values()))
+        return count >= min(record.membership.parity_count + 1, count_copies(self.domains.values()))
 
 
 def find_catalog_holders(

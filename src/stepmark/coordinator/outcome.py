@@ -1,0 +1,71 @@
+"""How a leader ends its launch, and which committed outcome applies to that launch."""
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.scheduling.launches import (
+    is_job_served,
+    is_launch_recorded,
+    list_launcher_ids,
+)
+from stepmark.quorum.record import ControlRecord, Outcome
+
+
+def get_committed_outcome(context: CoordinatorContext, record: ControlRecord) -> Outcome | None:
+    """Return None if this coordinator's launch clears record's outcome."""
+    outcome = record.outcome
+    if outcome is None or context.info.launch_id in outcome.launch_ids:
+        return outcome
+    if not context.info.has_target:
+        return outcome
+    is_accepted = not {"replay", "dataset"}.isdisjoint(context.config.allowed_changes)
+    return outcome if outcome.blocking and not is_accepted else None
+
+
+class OutcomeDecision:
+    """The first decision of a generation is final. Each `record` must be committed."""
+
+    def __init__(self, context: CoordinatorContext, operations: Operations) -> None:
+        self.outcome: Outcome | None = None
+        """Decided, and perhaps not yet committed."""
+        self.client_ids: tuple[int, ...] = ()
+        """The clients whose commands arrived before the decision."""
+        self.is_served = False
+        """Whether outcome is that of the previous launch, whose last archive copy has ended."""
+        self._context = context
+        self._operations = operations
+
+    def end_launch(self, record: ControlRecord, outcome: Outcome) -> None:
+        if self.outcome:
+            return
+        if not get_committed_outcome(self._context, record):
+            self.client_ids = tuple(self._operations.client_ids)
+        launch_ids = list_launcher_ids(self._context)
+        if is_launch_recorded(self._context, record):  # Some may be cut off from this leader.
+            launch_ids = tuple(sorted({*launch_ids, *record.launch.launch_ids}))
+        self.outcome = replace(outcome, launch_ids=launch_ids)
+
+    def fail_launch(self, record: ControlRecord, message: str, has_restored: bool) -> None:
+        """Until its ranks have restored their states, a launch fails without failing the job."""
+        previous = record.outcome or record.launch.cleared_outcome
+        if previous and not has_restored:
+            self._keep_outcome(record, replace(previous, refusal=message))
+        else:
+            self.end_launch(record, Outcome("failed", message))
+
+    def keep_served_outcome(self, record: ControlRecord) -> None:
+        """A machine that restarts beside serving ones starts no launch, even with a target.
+
+        They may report only after a leader has cleared the outcome.
+        """
+        context, previous = self._context, record.outcome or record.launch.cleared_outcome
+        if previous is None or self.outcome or get_committed_outcome(context, record):
+            return
+        if context.config.target is None or is_job_served(context, record):
+            self._keep_outcome(record, previous)
+            self.is_served = True
+
+    def _keep_outcome(self, record: ControlRecord, previous: Outcome) -> None:
+        launch_ids = previous.get_original_launch_ids()
+        self.end_launch(record, replace(previous, original_launch_ids=launch_ids))
