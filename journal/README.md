@@ -17,6 +17,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [checkpoint-cpu.md](checkpoint-cpu.md) | The passes over a checkpoint's bytes, and the CPU time of restarts |
 | [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
 | [encryption.md](encryption.md) | Encryption by default |
+| [cluster-runs.md](cluster-runs.md) | The questions that need many machines, and their cost |
 | [coding.md](coding.md) | Code width; colocated against dedicated storage |
 | [upload-pacing.md](upload-pacing.md) | Pacing, priority and core isolation on real machines |
 | [gated-uploads.md](gated-uploads.md) | Uploading while ranks wait, and why C has not fallen yet |

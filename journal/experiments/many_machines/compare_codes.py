@@ -21,6 +21,7 @@ from report_comparison import read_stepmark_run
 
 VARIANTS = {
     "8+2": ["--parity-fragments", "2"],
+    "8+2_ring": ["--parity-fragments", "2"],
     "16+4": ["--parity-fragments", "4"],
     "16+4_ring": ["--parity-fragments", "4"],
     "32+8": ["--parity-fragments", "8"],
