@@ -5,6 +5,8 @@ import signal
 import sys
 import threading
 from contextlib import ExitStack, closing
+from enum import StrEnum
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
@@ -49,6 +51,11 @@ Step = Annotated[int | None, Option(min=0, help="A retained checkpoint. Default:
 Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier copy.")]
 
 
+class ExportFormat(StrEnum):
+    SAFETENSORS = "safetensors"
+    DCP = "dcp"
+
+
 @use_options(job=open_job_or_archive)
 def export_checkpoint(
     job: Job,
@@ -61,6 +68,12 @@ def export_checkpoint(
             metavar="KEY", help="Only the PyTorch module at this key path, with its shards merged."
         ),
     ] = None,
+    file_format: Annotated[
+        ExportFormat,
+        Option(
+            "--format", help="dcp: the state with all shards, for torch.distributed.checkpoint."
+        ),
+    ] = ExportFormat.SAFETENSORS,
     overwrite: Overwrite = False,
     accept_lost_output: AcceptLostOutput = False,
 ) -> None:
@@ -69,9 +82,19 @@ def export_checkpoint(
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     _check_overwrite(overwrite, accept_lost_output)
+    if file_format is ExportFormat.DCP and weights is not None:
+        raise UsageError("--weights writes safetensors; omit it or --format dcp")
+    if file_format is ExportFormat.DCP and find_spec("torch") is None:
+        raise UsageError("--format dcp needs PyTorch; install stepmark[torch]")
     with keep_readable(job):
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.diagnostics.lost_variables)
+        if file_format is ExportFormat.DCP:
+            from stepmark.export.dcp_writer import export_dcp
+
+            export_dcp(reader, destination, rank or 0, overwrite)
+            _print_copy(f"exported step {reader.checkpoint.step} as DCP", destination)
+            return
         if weights is not None:
             weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
             _print_copy(f"exported {weights} of step {reader.checkpoint.step}", destination)

@@ -13,7 +13,8 @@ MANIFEST_NAME = "manifest.json"
 WEIGHTS_NAME = "model.safetensors"
 FILE_LIST_KEY = "stepmark.files"
 """In the metadata of each safetensors file of a weights export: the names of all its files."""
-_RANK_FILE_PATTERN = re.compile(r"rank-\d{5,}\.(safetensors|output)")
+DCP_METADATA_NAME = ".metadata"
+_RANK_FILE_PATTERN = re.compile(r"rank-\d{5,}(\.safetensors|\.output|-[0-9a-f]{16}\.distcp)")
 _MAX_HEADER_BYTES = 100_000_000
 """The limit of the safetensors format."""
 
@@ -33,6 +34,10 @@ def list_earlier_files(directory: ExternalDirectory) -> list[str]:
     """Return them in an order in which an interrupted deletion can be repeated."""
     sizes = directory.list_sizes()
     names = [n for n in sizes if _RANK_FILE_PATTERN.fullmatch(n.removesuffix(PARTIAL_SUFFIX))]
+    if DCP_METADATA_NAME in sizes and (data_names := [n for n in names if n.endswith(".distcp")]):
+        metadata = _read_range(directory, DCP_METADATA_NAME, 0, sizes[DCP_METADATA_NAME])
+        if any(name.encode() in metadata for name in data_names):  # It is not unpickled.
+            names.insert(0, DCP_METADATA_NAME)
     if MANIFEST_NAME in sizes:
         with suppress(ValueError, IsADirectoryError):
             manifest = _read_range(directory, MANIFEST_NAME, 0, sizes[MANIFEST_NAME])

@@ -12,6 +12,8 @@ _DDP_ATTRIBUTE = "require_backward_grad_sync"
 class ModuleWeights(OrderedDict[str, Any]):
     attributes: dict[str, Any]
     """The plain attributes of the module and its submodules, by unwrapped name."""
+    parameters: dict[str, Any]
+    """By unwrapped name. Those that the state_dict holds come first, under its keys."""
 
     def __reduce__(self) -> Any:
         """`torch.load` accepts only known classes."""
@@ -33,4 +35,8 @@ class UnwrappingBuilder(Builder):
 
         weights = ModuleWeights((unwrap_name(name), value) for name, value in state_dict.items())
         weights.attributes = {unwrap_name(name): value for name, value in attributes.items()}
+        saved = other_items[0]["parameters"] if other_items else {}
+        ids = {id(parameter) for parameter in saved.values() if parameter is not None}
+        entries = [*weights.items(), *((unwrap_name(name), p) for name, p in saved.items())]
+        weights.parameters = {name: value for name, value in entries if id(value) in ids}
         return weights

@@ -90,6 +90,8 @@ def test_merged_shards_equal_the_unsharded_values(cluster, tmp_path):
     assert_equal(torch.load(tmp_path / "state.pt"), state)
 
     export = ["export", tmp_path / "export", "--dir", cluster.run_dir, "--overwrite"]
+    error = run_command(*export, "--format", "dcp", check=False).stderr
+    assert b"cannot name the parameters of the optimizer at key 'optimizer'" in error
     run_command(*export, "--weights", "models/compiled")
     assert_equal(load_file(tmp_path / "export/model.safetensors"), create_model().state_dict())
     run_command(*export, "--rank", 1)
