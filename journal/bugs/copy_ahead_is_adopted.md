@@ -1,4 +1,4 @@
-Status: limit, if at most one original disk is present at the election
+Status: limit, for one original disk
 
 # A disk from a copy of the job is adopted while too many of the job's own disks are missing
 
@@ -35,10 +35,14 @@ such nodes prove a copy. The coordinator then ignores every disk that knows the 
 | Ids from before the upgrade, and ids dropped from a bounded list, would accuse a lagging node's own history. | Ids are dropped only at a confirmation, and count only for records after that sequence. |
 | A disk that cannot be written runs processes that it never stores. | The leader records only a stored id. |
 | An operator who reads the refusal ends the machines one by one, and the last original adopts the copy. | The refusal lasts for the coordinator's life. |
-| Two old images of an earlier launch look the same. | They are outside the model. The message says to start them once the job runs. Old images of the record's own launch prove no copy. |
+| Two old images of an earlier launch look the same. | They are outside the model. The message says to start them with a new directory once the job runs. Old images of the record's own launch prove no copy. |
 
-**Limit.** One original disk beside the copy's equals one old image, which must catch up. So do originals that start after the copy's
-disks have elected a leader.
+**Third fix.** Originals that started after the copy's disks had elected a leader each counted as the one old image. A coordinator now keeps
+the record that was adopted, and compares each node's first report with it. From the second suspect on, they are ignored and named. The first
+waits up to 3 T for a second, if voters are still missing. `test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files` shows it.
+
+**Limit.** One original disk beside the copy's equals one old image, which must catch up. Its loss is within the original's tolerance.
+Later ones count as old images too if each replaces a copy's disk that has already reported, or if the coordinators have restarted since the election.
 
 **Tests.** In `tests/simulation/test_copied_disk_scenarios.py`: `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing`
 and the four after it. The last is the limit's expected failure.

@@ -359,9 +359,46 @@ def test_two_old_images_of_an_earlier_launch_join_once_the_job_runs(node_count):
     cluster.relaunch_job(accept_bare_majority=node_count == 5)
     cluster.cut_power(*images)
     cluster.run_until_step(30)
+    for host in images:
+        cluster.replace_disk(host)
     cluster.start(*images)
     wait_until_repaired(cluster)
     cluster.run_to_end()
+
+
+@pytest.mark.parametrize(
+    ("delay_seconds", "gap_seconds", "kept_count"),
+    [(1.0, 0.0, 3), (1.0, 1.0, 3), (LONG_WAIT_SECONDS, 1.0, 3), (1.0, LONG_WAIT_SECONDS, 2)],
+)
+def test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files(
+    delay_seconds, gap_seconds, kept_count
+):
+    """The first counts as an old image if no second one follows it in time."""
+    cluster = start_stopped_cluster(9)
+    late, disks = cluster.list_hosts("storage")[:3], run_copy(cluster, 8.0)
+    images = {host: host.disk.create_image() for host in late[-kept_count:]}
+    for host in cluster.list_hosts("storage")[3:]:
+        host.disk = disks[host.name]
+        cluster.checker.manifests.observe_files(host.disk, host.disk.manifests)
+    cluster.observe_commit = lambda record: None
+    cluster.checker.observe_deletion = lambda disk, fragment: None
+    cluster.checker.manifests.observe_retirement = lambda disk, fragments: None
+    cluster.checker.manifests.observe_file_deletion = lambda disk, digest: None
+    cluster.relaunch_job()
+    cluster.cut_power(*late, *cluster.list_hosts("agent"))  # The checker would reject a restore.
+    cluster.run_until(cluster.find_leader)
+    cluster.run_for(delay_seconds)
+    for host in late:
+        cluster.start(host)
+        cluster.run_for(gap_seconds)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_for(LONG_WAIT_SECONDS)
+    for host, image in images.items():
+        assert host.disk.fragments == image.fragments
+        assert host.disk.state.encoded_record == image.state.encoded_record
+    names = ", ".join(f"{host.name}-storage" for host in images)
+    assert f"ignoring {names}, whose --dir is from" in cluster.find_leader().get_status().message
 
 
 def test_many_restarts_of_two_lagging_nodes_prove_no_copy():

@@ -108,7 +108,7 @@ class Campaign:
                 message += (
                     f"; if instead {join_names(originals)} have old disk images, "
                     "restart the job without them, with --accept-bare-majority if it then waits, "
-                    "and start them once it runs"
+                    "and start them with a new --dir once it runs"
                 )
             return message
         duplicates = self._registry.list_proven_duplicates()

@@ -31,10 +31,20 @@ class CopiedDisks:
         self._seen: set[int] = set()
         self._deadline: float | None = None
         self._is_admitted = False
+        self._late_disks = _LateDisks(proposer, self._timeout)
 
     def choose_excluded_nodes(self, now: float, reports: LiveNodes) -> set[int]:
         """reports has the job's storage nodes and witnesses, also those that are excluded."""
         nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
+        late = self._late_disks.choose_excluded_nodes(now, nodes)
+        excluded = self._find_copies(
+            now, reports, {n: r for n, r in nodes.items() if n not in late}
+        )
+        if self._late_disks.is_copy_proven:
+            self.proven |= late
+        return excluded | late
+
+    def _find_copies(self, now: float, reports: LiveNodes, nodes: LiveNodes) -> set[int]:
         self.proven, self.lacks_fragments = _find_diverged_nodes(nodes, self._proposer), False
         self._check_process_ids({n: report for n, report in nodes.items() if n not in self.proven})
         self.proven |= {
@@ -114,6 +124,65 @@ class CopiedDisks:
             and (not electorate.witnesses or not nodes.keys().isdisjoint(electorate.witnesses))
             for electorate in record.list_electorates()
         )
+
+
+class _LateDisks:
+    """Protects the original's disks that report only after a copy's have elected a leader.
+
+    The leader's writes replace the evidence, so they are compared with the record that it adopted.
+    """
+
+    def __init__(self, proposer: Proposer, timeout: float) -> None:
+        self._proposer = proposer
+        self._timeout = timeout
+        self._record: ControlRecord | None = None
+        self._is_adopted = False
+        self._seen: set[int] = set()
+        self._suspect_times: dict[int, float] = {}
+        """Of the first report of each node that had then never run its process of _record."""
+
+    @property
+    def is_copy_proven(self) -> bool:
+        return len(self._suspect_times) > 1
+
+    def choose_excluded_nodes(self, now: float, nodes: LiveNodes) -> set[int]:
+        """A single suspect may be an old image. It waits for a second only while some are late."""
+        if not self._is_adopted:
+            self._follow_election(nodes)
+        if (record := self._record) is None:
+            return set()
+        for node in nodes.keys() - self._seen:
+            self._seen.add(node)
+            if _has_missed_launch(nodes[node], record):
+                self._suspect_times[node] = now
+        if not (self._is_adopted and self._suspect_times):
+            return set()
+        is_recent = now - min(self._suspect_times.values()) < self._timeout
+        if not (self.is_copy_proven or (is_recent and not self._seen.issuperset(record.voters))):
+            return set()
+        return {
+            n for n in self._suspect_times if n in nodes and _has_missed_launch(nodes[n], record)
+        }
+
+    def _follow_election(self, nodes: LiveNodes) -> None:
+        known = self._proposer.known
+        is_electing = self._proposer.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING)
+        if is_electing and known is not self._record:
+            self._record, self._seen, self._suspect_times = known, set(), {}
+        if self._record:
+            writers = create_lineage(self._record).writers
+            self._is_adopted = any(
+                report.confirmed and (not writers or report.lineage.has_writer(writers[0][0]))
+                for report in nodes.values()
+            )
+
+
+def _has_missed_launch(report: StorageReport, record: ControlRecord) -> bool:
+    """Whether record's last launch has used the node's identity, but not its disk."""
+    return _lacks_process(report, record) and any(
+        not report.lineage.has_writer(launch_id)
+        for launch_id, _ in create_lineage(record).writers[:1]
+    )
 
 
 def _lacks_process(report: StorageReport, record: ControlRecord) -> bool:
