@@ -433,3 +433,8 @@ Deleted, and in none of the changed-tests.md that I read (I did not read those o
 Accepted: the voter scenarios, the serving tests, the accepted-loss drain, the deleted record-size tests (their limits are gone;
 I did not read their replacements), the two archive refusals, the receiver counts and the audit's probes.
 `can_lose_manifests` also filters the faults of existing seeds, but only those that destroy a file's last copy.
+
+## Late disks and late notices
+
+- `test_two_old_images_of_an_earlier_launch_join_once_the_job_runs` follows the new advice, and empties both directories. Two such disks cannot be told from
+  the originals of a copy, so they are now ignored at any time. `notice_faults.send_notice` names the launcher, and also models the last archive copy and serving.

@@ -13,10 +13,15 @@ generation's set-up, so two of three drains missed a 30 s notice when the set-up
 - A rewrite may commit during a set-up, unless a rank is still reading that object. A drain interrupts a set-up on its machine
   that has lasted half a failure timeout.
 - A notice that would stop the job takes effect after two heartbeats, or at once when too few machines remain to take the data.
+- After the outcome, the commit that ends the last archive copy waits in the same way. A launcher that serves the job sends its notice, and
+  exits once the status releases it. Its request has the generation of that moment, so it cannot stop a later launch.
+- A served job moves data only if it could not survive without the signalled machines.
+- A notice names its launcher, because it may arrive after a reboot.
 
 | Rejected option | Why (by reasoning) |
 |---|---|
-| Move the data after the outcome | The other launchers have ended their agents by then. |
+| Always move the data of a served job | SIGTERM also restarts and ends such machines. Ending five one by one would leave three voters and less parity. |
+| Commit the outcome first | The other launchers have ended their agents by then. |
 | Act on each notice at once | SIGTERM to all machines could place the last checkpoint on the few whose notice arrives last. |
 | Abort an upload that has fragments on signalled machines | Staggered signals would abort every attempt. |
 | Always remove the signalled machines' votes | [Staggered signals](bugs/staggered_sigterm_leaves_three_voters.md) leave three voters. |
@@ -25,5 +30,5 @@ generation's set-up, so two of three drains missed a 30 s notice when the set-up
 commands exited 75 after 2.1 s. Without their disks, `verify` read all 17 objects (269 MB) with redundancy 2. The gain of each
 change alone, and large states, were not measured. **Simulated:** 120 random schedules of notices with crashes all finished.
 
-**Limits.** SIGTERM moves nothing once the outcome is committed, as during the last archive copy or while the job is served.
+**Limits.** SIGTERM moves nothing once the launchers have begun to exit. A serving machine that exits with data that could not move prints no warning.
 With too few spares, the job stops: see [packed ranks](packed-ranks.md).

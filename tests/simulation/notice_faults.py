@@ -3,7 +3,7 @@
 import random
 from dataclasses import replace
 
-from stepmark.protocol.control import Command
+from stepmark.protocol.control import Command, JobStatus
 from tests.simulation.cluster import Cluster, Settings
 from tests.simulation.event_loop import Host
 
@@ -11,23 +11,35 @@ NOTICE_SECONDS = 30.0
 POLL_SECONDS = 0.1
 
 
+def create_notice(host: Host) -> Command:
+    launch_id = next(iter(host.processes.values())).info.launch_id
+    return Command("drain", machine=host.name, is_forced=True, launch_id=launch_id)
+
+
 def send_notice(cluster: Cluster, host: Host, seconds: float = NOTICE_SECONDS) -> None:
     """Model the launcher of host after SIGTERM. SIGKILL follows after seconds."""
-    deadline = cluster.loop.now + seconds
+    deadline, notice = cluster.loop.now + seconds, create_notice(host)
     cluster.log_event("faults", "notice", host=host.name)
 
+    def may_exit(status: JobStatus) -> bool:
+        if not host.has_target:
+            return (host.name, notice.launch_id) in status.released_launchers
+        return host.name in status.drained + status.needed_machines
+
+    def has_job_ended() -> bool:
+        record = cluster.checker.newest
+        is_archived = record.archive.is_final or not cluster.config.archive_destination
+        return bool(host.has_target and record.outcome and is_archived)
+
     def poll_status() -> None:
-        has_exited = bool(cluster.checker.newest.outcome) or any(
-            host.name in status.drained + status.needed_machines
-            for status in cluster.list_statuses()
-        )
+        has_exited = has_job_ended() or any(map(may_exit, cluster.list_statuses()))
         if has_exited or cluster.loop.now >= deadline:
             cluster.log_event("faults", "reclaimed", host=host.name, has_exited=has_exited)
             for node in list(host.processes.values()):
                 cluster.crash_node(node)
             cluster.destroy_host(host)
         else:
-            cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+            cluster.send_command(notice)
             cluster.loop.schedule(POLL_SECONDS, None, poll_status)
 
     poll_status()

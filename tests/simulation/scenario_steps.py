@@ -26,6 +26,15 @@ def stop_and_shut_down(cluster: Cluster) -> None:
     cluster.shut_down()
 
 
+def serve_job(cluster):
+    """Each storage machine also runs an agent without a worker."""
+    cluster.shut_down()
+    for host in cluster.hosts:
+        host.has_target = False
+    cluster.relaunch_job()
+    cluster.run_for(LONG_WAIT_SECONDS)
+
+
 def drop_writes_to(cluster: Cluster, hosts: Collection[Host]) -> None:
     cluster.network.filters.append(
         lambda _, target, message: target.host in hosts and isinstance(message, WriteRecord)

@@ -4,13 +4,16 @@ import pytest
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
+from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import FAILURE_TIMEOUT
-from tests.simulation.notice_faults import send_notice
+from tests.simulation.notice_faults import create_notice, send_notice
 from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
     count_prepared_ranks,
     find_agent,
     has_full_redundancy,
     list_voter_names,
+    serve_job,
     start_cluster,
 )
 
@@ -145,3 +148,75 @@ def test_stop_names_the_machines_whose_data_cannot_move(cause):
     cluster.run_until(lambda: cluster.checker.newest.outcome, 4 * FAILURE_TIMEOUT)
     message = cluster.checker.newest.outcome.message
     assert message.startswith("keep the --dir of") and "host3" in message
+
+
+def test_notice_that_arrives_after_a_reboot_does_not_drain_the_new_launcher():
+    cluster = start_machines(6, 2)
+    host, notice = cluster.hosts[5], create_notice(cluster.hosts[5])
+    cluster.cut_power(host)
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    cluster.launch_id += 1
+    cluster.start(host)
+    cluster.launch_id -= 1
+    cluster.run_for(FAILURE_TIMEOUT / 4)
+    cluster.send_command(notice)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert not any(status.drained for status in cluster.list_statuses())
+    cluster.run_to_end()
+    assert len(list_voter_names(cluster)) == 6
+
+
+@pytest.mark.parametrize("indexes", [range(7, 12), range(2, 11), (0, 1, 4, 5, 6)])
+@pytest.mark.parametrize("phase", ["last copy", "served"])
+def test_notice_after_the_outcome_moves_the_data_and_the_votes(phase, indexes):
+    options = {"archive_destination": ARCHIVE_URL} if phase == "last copy" else {}
+    cluster = start_machines(workers=12, step_count=14, options=options)
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    if phase == "served":
+        serve_job(cluster)
+    hosts = [cluster.hosts[index] for index in indexes]
+    reclaim_hosts(cluster, hosts)
+    assert has_full_redundancy(cluster)
+    assert cluster.checker.newest.archive.is_final == (phase == "last copy")
+    serve_job(cluster)
+    assert ("finished", True) in {(s.state, s.has_quorum) for s in cluster.list_statuses()}
+
+
+def test_sigterm_to_all_serving_machines_moves_nothing():
+    cluster = start_machines(workers=12, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    version, launchers = cluster.checker.newest.version, set()
+    for notice in map(create_notice, cluster.hosts):
+        launchers.add((notice.machine, notice.launch_id))
+        cluster.send_command(notice)
+        cluster.run_for(0.2 / 12)
+    leader = cluster.find_leader()
+    cluster.run_until(lambda: set(leader.get_status().released_launchers) == launchers, 0.2)
+    assert cluster.checker.newest.version == version
+
+
+def test_serving_machines_are_released_if_their_data_cannot_move():
+    cluster = start_machines(workers=12, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    cluster.network.filters.append(lambda _, __, message: isinstance(message, AgentDirective))
+    for host in cluster.hosts[6:]:
+        cluster.send_command(create_notice(host))
+    cluster.run_for(FAILURE_TIMEOUT)
+    assert not cluster.find_leader().get_status().released_launchers
+    cluster.run_for(10 * LONG_WAIT_SECONDS)
+    assert len(cluster.find_leader().get_status().released_launchers) == 6
+
+
+def test_serving_machines_leave_one_by_one_and_move_nothing_that_the_job_can_lose():
+    cluster = start_machines(5, 5, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    version, leader = cluster.checker.newest.version, cluster.find_leader()
+    for host in cluster.hosts[:1:-1]:
+        cluster.send_command(notice := create_notice(host))
+        launcher = (notice.machine, notice.launch_id)
+        cluster.run_until(lambda key=launcher: key in leader.get_status().released_launchers)
+        cluster.cut_power(host)
+    assert cluster.checker.newest.version == version

@@ -8,6 +8,7 @@ from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     has_full_redundancy,
     list_voter_names,
+    serve_job,
     start_cluster,
     wait_until_repaired,
 )
@@ -19,15 +20,6 @@ def add_serving_host(cluster, roles):
     host.has_target = False
     cluster.start(host)
     return host
-
-
-def serve_job(cluster):
-    """Each storage machine also runs an agent without a worker."""
-    cluster.shut_down()
-    for host in cluster.hosts:
-        host.has_target = False
-    cluster.relaunch_job()
-    cluster.run_for(LONG_WAIT_SECONDS)
 
 
 def test_disks_are_rebuilt_while_a_finished_job_is_served():

@@ -7,7 +7,7 @@ A forced drain follows SIGTERM, which is a notice that the machine's disk may be
 the job cannot afford it, the job stops, and evacuation.py delays that until the data has moved.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -42,6 +42,8 @@ class DrainPlan(NamedTuple):
     """Enough other nodes remain for the data of signalled_nodes, so it moves at full speed."""
     has_recent_notice: bool = False
     """Some of signalled_nodes are not in process_ids yet, because more notices may follow."""
+    signalled_launchers: tuple[tuple[str, int], ...] = ()
+    """The machine and launch id of every notice that this plan has considered."""
 
     @property
     def is_pending(self) -> bool:
@@ -72,7 +74,9 @@ class Drains:
     ) -> DrainPlan:
         """is_ending: the leader has decided the job's outcome."""
         self._is_starting = now - self._registry.start_time < self._context.config.failure_timeout
-        previous, self.plan = self.plan, self._choose_plan(now, record, operations, is_ending)
+        launchers = tuple(drain.launcher for drain in operations.list_drains() if drain.is_forced)
+        plan = self._choose_plan(now, record, operations, is_ending)
+        previous, self.plan = self.plan, plan._replace(signalled_launchers=launchers)
         if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
             self._first_attempt = next_attempt
         storage = self._registry.storage
@@ -159,13 +163,40 @@ class Drains:
         cutoff_time = now - NOTICE_SPREAD_HEARTBEATS * self._context.config.heartbeat_seconds
         recent = set(operations.list_drains(cutoff_time)).intersection(chosen)
         chosen = [drain for drain in chosen if drain not in recent]
-        if not is_ending and self._may_proceed(record, chosen):
+        if self._may_leave_served_job(record, signalled):
+            plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
+            if not recent:
+                return plan._replace(signalled_nodes=signalled)
+        elif not is_ending and self._may_proceed(record, chosen):
             plan = self._create_plan(record, chosen)
         else:
             plan = self._create_evacuation_plan(record, chosen)
             plan = plan._replace(must_stop=is_stopping or not is_ending)
         return plan._replace(
             signalled_nodes=signalled, has_deadline=True, has_recent_notice=bool(recent)
+        )
+
+    def _may_leave_served_job(self, record: ControlRecord, signalled: Set[int]) -> bool:
+        """Whether the job survives the loss of these nodes, and no evacuation has begun.
+
+        SIGTERM also restarts or ends the serving machines, and the others go on repairing.
+        """
+        nodes = self._registry.storage
+        leaving = (nodes[node].info.process_id for node in signalled if node in nodes)
+        if not (
+            record.outcome and self._registry.repair_agents
+        ) or not self.plan.process_ids.isdisjoint(leaving):
+            return False
+        remaining = {
+            node
+            for node, report in nodes.items()
+            if node not in signalled
+            and report.disk_is_healthy
+            and not (report.missing_keys or report.unreadable_keys)
+        }
+        return has_majority(record, remaining) and all(
+            len(remaining.intersection(stored.holders)) >= stored.data_count
+            for stored in record.iterate_objects()
         )
 
     def _create_evacuation_plan(self, record: ControlRecord, drains: Sequence[Drain]) -> DrainPlan:

@@ -339,12 +339,13 @@ class Leader:
     def _advance_rewrites(self, now: float) -> None:
         is_allowed = not (self._is_restoring() or self._outcome or self.record.outcome)
         is_allowed |= self.drains.plan.is_pending and not self.record.outcome
+        is_allowed |= self.drains.plan.has_deadline and bool(self.get_outcome())
         spares = self._list_spares() if is_allowed else []
         if is_allowed and self.drains.plan.has_deadline:
             idle = self.draining.difference(self.group.assignments if self.group else ())
             spares += sorted(idle.intersection(self._context.registry.agents))
         if self.get_outcome():
-            spares = sorted(self._context.registry.repair_agents.keys() - self.draining)
+            spares += sorted(self._context.registry.repair_agents.keys() - self.draining)
         ranks = self.group.assignments if is_allowed and self.group else {}
         self.rewrites.advance_tasks(now, self.record, self.storage, spares, ranks)
 
@@ -365,6 +366,15 @@ class Leader:
         if proposer.pending:
             return
         self._get_committer().abort_if_stored_on(now, self.drains.drained_nodes)
+        if has_ended := bool(self.get_outcome() or self._outcome):
+            self.evacuation.observe_progress(
+                now,
+                self.record,
+                self.storage,
+                self.drains.plan,
+                self.rewrites.is_evacuating,
+                bool(self._membership.candidates or self.record.membership.next_voters),
+            )
         inputs = WriteInputs(
             now=now,
             committed=self.record,
@@ -372,9 +382,10 @@ class Leader:
             storage=self.storage,
             group=self.group,
             committer=self._get_committer(),
-            outcome=self.get_outcome() or self._release_outcome(now),
+            outcome=self.get_outcome() or self._release_outcome(),
             is_outcome_served=self._decision.is_served,
-            has_ended=bool(self.get_outcome() or self._outcome),
+            has_ended=has_ended,
+            is_evacuating=self.evacuation.is_waiting,
             is_stopping=bool(self._must_stop or self._outcome or self.record.outcome),
             is_restoring=self._is_restoring(),
             is_leader_draining=self._context.info.process_id in self.draining,
@@ -384,16 +395,8 @@ class Leader:
         if record := self._writer.create_proposal(inputs):
             proposer.propose_record(record, nodes)
 
-    def _release_outcome(self, now: float) -> Outcome | None:
-        return self._outcome and self.evacuation.release_outcome(
-            now,
-            self._outcome,
-            self.record,
-            self.storage,
-            self.drains.plan,
-            self.rewrites.is_evacuating,
-            bool(self._membership.candidates or self.record.membership.next_voters),
-        )
+    def _release_outcome(self) -> Outcome | None:
+        return self._outcome and self.evacuation.release_outcome(self._outcome, self.drains.plan)
 
     def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
         group = self.group

@@ -52,8 +52,8 @@ class Operations:
         accepted = (report.accepted.generation for report in self._registry.storage.values())
         # A client's first message precedes its first reply, so it has no generation.
         generation = command.generation or max(accepted, default=0)
-        launch_ids = {0}
-        if command.action == "drain":
+        launch_ids = {command.launch_id}
+        if command.action == "drain" and not command.launch_id:
             processes = self._list_processes()
             launch_ids = {info.launch_id for info in processes if info.machine == command.machine}
         for launch_id in launch_ids:

@@ -55,6 +55,7 @@ def add_leader_status(
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         refused_spares=_describe_refused_spares(context, leader),
         is_evacuating=leader.rewrites.is_evacuating and status.has_quorum,
+        released_launchers=leader.evacuation.released_launchers,
         drain_error=_describe_drain_error(context, leader),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
     )

@@ -14,9 +14,11 @@ from stepmark.launch.log_forwarding import LogForwarder
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.serving import (
+    create_stop_command,
     get_command_result,
     has_missed_job,
     is_new_launch,
+    may_evacuate,
     remove_coordinator_target,
     start_repair_agent,
 )
@@ -168,7 +170,10 @@ def run_launch(
                 _wait_for_other_machines(plan, supervisor, poller, status, {"agent"})
             elif keep_serving:
                 start_repair_agent(plan, supervisor)
+                is_served = not is_terminating.is_set()
                 status = _serve_job(supervisor, poller, observer, status, is_terminating)
+                if is_served:
+                    _wait_for_evacuation(plan, supervisor, poller, status)
             if plan.machine and not _has_left(plan, status) and not keep_serving:
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
@@ -208,11 +213,7 @@ def _wait_for_end(
         status = poller.status and retain_progress(shown, poller.status)
         shown = status or shown
         if is_terminating.is_set():
-            poller.repeat_command(
-                Command("drain", machine=plan.machine, is_forced=True)
-                if plan.machine
-                else Command("stop")
-            )
+            poller.repeat_command(create_stop_command(plan))
         previous_poll_time, poll_time = poll_time, time.monotonic()
         if is_terminating.is_set() and not (status and _has_progress(status)):
             waiting_seconds += poll_time - previous_poll_time
@@ -296,6 +297,22 @@ def _serve_job(
             observer.show_status(status := rolled_back)
             earliest_exit = time.monotonic() + ROLLBACK_ANNOUNCEMENT_SECONDS
     return status
+
+
+def _wait_for_evacuation(
+    plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller, final: JobStatus
+) -> None:
+    """Serve on after SIGTERM, until the leader has moved this machine's data, or cannot."""
+    # The request ends with the launch of its generation, so it never stops a later launch.
+    generation = max(final.generation, (poller.status or final).generation)
+    poller.repeat_command(replace(create_stop_command(plan), generation=generation))
+    progress_time = time.monotonic()
+    while (status := poller.status) and may_evacuate(plan, status):
+        if status.is_evacuating:
+            progress_time = time.monotonic()
+        elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
+            return
+        supervisor.poll_nodes(POLL_SECONDS, is_terminating=True)
 
 
 def _apply_rollback(status: JobStatus, latest: JobStatus) -> JobStatus | None:

@@ -147,6 +147,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """Why the data of the draining machines cannot be moved."""
     is_evacuating: bool = False
     """Data is moving from machines that got SIGTERM, whatever the state."""
+    released_launchers: tuple[tuple[str, int], ...] = ()
+    """After an outcome: the machine and launch id of those that may exit after their SIGTERM."""
     needed_machines: tuple[str, ...] = ()
     drains: tuple[Drain, ...] = ()
     coordinators: tuple[Address, ...] = ()
@@ -222,6 +224,8 @@ class Command(Struct, frozen=True, tag=True):
     machine: str = ""
     is_forced: bool = False
     """drain: the machine is being terminated, so the job stops if it cannot go on without it."""
+    launch_id: int = 0
+    """drain: the launcher that got SIGTERM. With 0, any that runs on machine when this arrives."""
     generation: int = 0
     """The newest that the sender knows. The request ends with the launch of that generation."""
     edit_id: int = 0

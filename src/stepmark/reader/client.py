@@ -69,7 +69,9 @@ class ControlClient:
                 return None
             self.job_id = status.job_id
         commands = [
-            msgspec.structs.replace(c, generation=self._generation, job_id=self.job_id)
+            msgspec.structs.replace(
+                c, generation=c.generation or self._generation, job_id=self.job_id
+            )
             for c in commands
         ]
         replies = self._find_leader([*commands, StatusRequest(include_nodes)], JobStatus)

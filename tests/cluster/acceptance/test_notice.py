@@ -2,10 +2,19 @@
 
 import shutil
 
-from tests.cluster.acceptance.test_machines import machines  # noqa: F401
+import pytest
+
+from tests.cluster.acceptance.machines import Machines
+from tests.cluster.harness import wait_until
 
 
-def test_job_resumes_without_the_disks_of_the_signalled_machines(machines, expected_output):  # noqa: F811
+@pytest.fixture
+def machines(tmp_path):
+    yield (machines := Machines(tmp_path, host_count=6))
+    machines.kill()
+
+
+def test_job_resumes_without_the_disks_of_the_signalled_machines(machines, expected_output):
     """The first two machines have both coordinators, so the job stops."""
     options = ("--storage-nodes", 4, "--coordinators", 2, "--checkpoint-steps", 5)
     machines.hold_at("step-6")
@@ -26,3 +35,20 @@ def test_job_resumes_without_the_disks_of_the_signalled_machines(machines, expec
     machines.wait_for_status(lambda status: status["state"] == "finished")
     assert machines.call("output").stdout == expected_output
     machines.call("verify")
+
+
+def test_served_job_survives_without_the_disks_of_the_signalled_machines(machines, expected_output):
+    """Six machines can lose two."""
+    machines.start(range(6), "--create", "--storage-nodes", 6, "--keep-serving")
+    machines.wait_for_status(lambda status: status["state"] == "finished")
+    log_paths = [machines.root / f"machine-{index}.log" for index in range(6)]
+    wait_until(lambda: all("finished" in p.read_text() for p in log_paths), machines.read_logs)
+    for index in (3, 4, 5):
+        machines.processes[index].terminate()
+    machines.wait(0, [3, 4, 5])
+    for index in (3, 4, 5):
+        shutil.rmtree(machines.root / machines.hosts[index])
+    assert machines.call("output").stdout == expected_output
+    machines.call("verify")
+    machines.terminate()
+    machines.wait(0)

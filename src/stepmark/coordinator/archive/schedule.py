@@ -116,8 +116,13 @@ class ArchiveSchedule:
             if self._retry_time < math.inf and (is_stopped or is_refused or is_late or is_lost):
                 self._final_error = self._error
 
-    def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
-        """Note a copy that has ended. The caller must propose the result."""
+    def update_record(
+        self, record: ControlRecord, elapsed_seconds: float, is_evacuating: bool = False
+    ) -> ControlRecord:
+        """Note a copy that has ended. The caller must propose the result.
+
+        The launchers exit once the last copy has ended, so that waits while is_evacuating.
+        """
         state, final_error, self._final_error = record.archive, self._final_error, ""
         if not (record.outcome or record.launch.cleared_outcome):
             state = reopen_archive(state)
@@ -135,11 +140,16 @@ class ArchiveSchedule:
             state = replace(state, published_sequence=state.published_sequence or 1)
         if record != self._committed or not self.copy:
             state = replace(state, source_keys=self._list_source_keys(record))
-        if self.copy and self.copy.published:
+        is_last = (
+            record.outcome
+            and self.copy
+            and self.copy.checkpoint.step == record.get_committed_step()
+        )
+        if self.copy and self.copy.published and not (is_evacuating and is_last):
             return self._complete_copy(
                 record.replace_index(archive=state), self.copy, elapsed_seconds
             )
-        if final_error and record.outcome:
+        if final_error and record.outcome and not is_evacuating:
             state = replace(state, is_final=True, final_error=final_error)
             self._outdated_version = record.version
             self._set_copy(None)

@@ -65,7 +65,7 @@ class IndexWriter:
             record = self._rewrites.update_record(record)
         elif inputs.group and inputs.has_pending_drain:
             record = self._rewrites.update_record(record, inputs.group.list_restoring_keys(record))
-        record = self._archive.update_record(record, elapsed_seconds)
+        record = self._archive.update_record(record, elapsed_seconds, inputs.is_evacuating)
         edit, self._edit = self._edit, None
         if edit and (edited := apply_edit(record, edit)):
             rollback_step = edit.step if edit.action == "rollback" else None

@@ -25,6 +25,7 @@ class WriteInputs:
     is_outcome_served: bool
     has_ended: bool
     """An outcome is decided, although it may have to wait for an evacuation."""
+    is_evacuating: bool
     is_stopping: bool
     is_restoring: bool
     is_leader_draining: bool
