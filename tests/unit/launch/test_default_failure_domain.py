@@ -1,4 +1,4 @@
-"""The failure domains of two `node` commands with one --host."""
+"""The failure domains of two `node` commands on one machine."""
 
 import secrets
 from contextlib import ExitStack
@@ -12,20 +12,29 @@ from stepmark.transport.sockets import create_listener
 
 
 @pytest.mark.parametrize(
-    ("host", "option", "expected"),
+    ("hosts", "option", "expected"),
     [
-        ("127.0.0.9", None, {"127.0.0.9"}),
-        ("127.0.0.9", "rack-a", {"rack-a"}),
-        ("127.0.0.1", None, {"127.0.0.1:7450", "127.0.0.1:7460"}),
+        (["127.0.0.9"] * 2, None, {"127.0.0.9"}),
+        (["127.0.0.9"] * 2, "rack-a", {"rack-a"}),
+        (["127.0.0.1"] * 2, None, {"127.0.0.1:7450", "127.0.0.1:7460"}),
+        (["127.0.0.9", "127.0.0.10"], "rack-a", {"rack-a"}),
+        pytest.param(
+            ["127.0.0.9", "127.0.0.10"],
+            None,
+            {"127.0.0.9"},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="two_commands_on_one_host"
+            ),
+        ),
     ],
 )
-def test_commands_on_one_host_share_a_domain(tmp_path, monkeypatch, host, option, expected):
+def test_commands_on_one_host_share_a_domain(tmp_path, monkeypatch, hosts, option, expected):
     monkeypatch.setattr(plan, "create_listener", lambda host, _: create_listener(host, 0))
     token_file = tmp_path / "token"
     token_file.touch(0o600)
     token_file.write_text(token := secrets.token_hex(32))
     domains = set()
-    for port in (7450, 7460):
+    for host, port in zip(hosts, (7450, 7460), strict=True):
         options = plan.MachineOptions(
             ((host, 7450),),
             token_file,
