@@ -10,5 +10,9 @@
   0.4.0 would count as changed and lose its replay check.
 - **Tests.** `test_machine_with_another_version_of_a_library_is_named_at_the_launch` and
   `test_spare_with_another_library_is_named_in_a_resumed_job`.
+- **Indirect imports.** Each rank compares those with its snapshot, so one machine failed a resumed launch although a spare had the
+  right version. Its agent now reports that error like a failed import for the rest of the launch, and the leader starts another
+  generation while a usable spare is left. To compare them between machines would refuse clusters whose `certifi` differs.
+  The test is `test_machine_whose_libraries_differ_from_the_checkpoint_gives_its_rank_to_a_spare`.
 - **Cost.** A cluster without enough machines of one version no longer starts.
 - **Limit.** A library that only a late import of a job's file names is still found in the recovery, which then moves the rank.

@@ -69,6 +69,8 @@ class StepError(NamedTuple):
     cause: str
     applies: Callable[[Host, int, int], bool]
     exit_code: int = -signal.SIGSEGV
+    error_type: str = ""
+    """It is also the message."""
 
 
 class Event(NamedTuple):

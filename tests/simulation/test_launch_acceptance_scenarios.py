@@ -4,8 +4,10 @@ import pytest
 
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.control import Command
+from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
 from stepmark.protocol.worker import WorkerLoaded
 from tests.simulation import worker_model
+from tests.simulation.cluster import StepError
 from tests.simulation.scenario_steps import (
     drop_writes_to,
     find_agent,
@@ -133,3 +135,29 @@ def test_commit_of_local_snapshots_drops_the_previous_outcome_and_reopens_the_ar
     record = cluster.checker.newest
     assert cluster.list_events("commit")[-1]["on_demand"]
     assert record.launch.cleared_outcome is None and not record.archive.is_final
+
+
+@pytest.mark.parametrize("upgraded_count", [1, 3])
+def test_machine_whose_libraries_differ_from_the_checkpoint_gives_its_rank_to_a_spare(
+    upgraded_count,
+):
+    cluster = start_cluster(step_count=60, spares=1)
+    stop_and_shut_down(cluster)
+    hosts = []
+
+    def is_upgraded(host, rank, step):
+        if host not in hosts and len(hosts) < upgraded_count:
+            hosts.append(host)
+        return host in hosts
+
+    cluster.step_errors.append(StepError("fatal", is_upgraded, error_type=LIBRARY_MISMATCH))
+    cluster.relaunch_job()
+    if upgraded_count == 3:
+        status = wait_for_final_status(cluster)
+        assert status.state == "failed" and LIBRARY_MISMATCH in status.message
+        return
+    cluster.run_until_step(30)
+    [(name, reason)] = get_refused_spares(cluster).items()
+    assert name.startswith(hosts[0].name) and LIBRARY_MISMATCH in reason
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_to_end()

@@ -204,7 +204,14 @@ class Session:
             else:
                 fingerprint = {"dataset": "simulated"} if error.cause == "input" else {}
                 self._send(
-                    Failure(self._generation, error.cause, step, "", input_fingerprint=fingerprint)
+                    Failure(
+                        self._generation,
+                        error.cause,
+                        step,
+                        error.error_type,
+                        error_type=error.error_type,
+                        input_fingerprint=fingerprint,
+                    )
                 )
             yield from self._wait_until(lambda _: False)
 

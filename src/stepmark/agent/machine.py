@@ -30,6 +30,7 @@ from stepmark.protocol.agent import (
 from stepmark.protocol.archive import ArchiveResult, CopyObject
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
+from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -85,6 +86,8 @@ class AgentMachine:
         self._killed_import_count = 0
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
+        self._library_failure: Failure | None = None
+        """It keeps this agent from getting a rank for the rest of the launch."""
         self._first_input: FirstInput | None = None
         self._spare_listing: SpareListing | None = None
         self._progress_text = self._store_error = self.restore_error = ""
@@ -133,6 +136,8 @@ class AgentMachine:
                 pass
             case Failure():
                 self._failure = self._failure or message
+                if message.error_type == LIBRARY_MISMATCH:
+                    self._library_failure = message
             case SpareListing():
                 self._spare_listing = message
             case FirstInput():
@@ -223,6 +228,8 @@ class AgentMachine:
         directive = self.directive
         if self._failure and self._failure.generation < directive.launch_generation:
             self._failure = None
+        if self._library_failure and self._library_failure.generation < directive.launch_generation:
+            self._library_failure = None
         has_no_writer = not self._worker.is_fenced(directive)
         actions = [
             *self.buffers.reconcile_upload(directive, has_no_writer),
@@ -354,7 +361,7 @@ class AgentMachine:
             directive.record_sequence,
             ready,
             self._environment,
-            self._load_error,
+            self._load_error or (self._library_failure.message if self._library_failure else None),
             self._last_rank,
             buffers.list_part_digests(),
             restoring=buffers.running_restore is not None,

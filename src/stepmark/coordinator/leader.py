@@ -1,5 +1,6 @@
 """Leads one generation, from its write-back until it ends."""
 
+import dataclasses
 import enum
 from typing import Literal, NamedTuple
 
@@ -36,7 +37,9 @@ from stepmark.coordinator.writers.launch import LaunchWriter
 from stepmark.coordinator.writers.membership import MembershipWriter
 from stepmark.coordinator.writers.record import RecordWriter
 from stepmark.errors import StepmarkError
+from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.control import Command
+from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.proposer import Proposer
 from stepmark.quorum.record import Outcome
@@ -201,6 +204,8 @@ class Leader:
         if diagnosis := group.observe_reports(
             now, self.drains.plan.must_stop
         ) or self._check_restores(now, group):
+            if diagnosis.error_type == LIBRARY_MISMATCH and self._list_usable_spares(group):
+                diagnosis = dataclasses.replace(diagnosis, stops_job=False)
             seconds = group.get_detection_seconds(diagnosis.ranks)
             nodes = [report.info for report in group.reports]
             diagnosis = self.recorder.add_failure(record, diagnosis, nodes, group.step, seconds)
@@ -267,11 +272,8 @@ class Leader:
     def _check_restores(self, now: float, group: RankGroup) -> FailureDiagnosis | None:
         if group.is_running:
             return None
-        agents, checkpoint = self._context.registry.agents, self.record.get_newest_checkpoint()
-        spares = (agents[key] for key in self._list_spares())
-        has_spare = any(
-            r.worker_is_ready and not find_refusal(r, group.requirements) for r in spares
-        )
+        checkpoint = self.record.get_newest_checkpoint()
+        has_spare = any(report.worker_is_ready for report in self._list_usable_spares(group))
         return group.blocked_restores.diagnose_failure(
             now, group.reports, checkpoint, self.storage, has_spare
         )
@@ -330,6 +332,10 @@ class Leader:
     def _list_spares(self) -> list[int]:
         busy = self.draining.union(self.group.assignments if self.group else ())
         return list_spares(self._context, self.record, busy)
+
+    def _list_usable_spares(self, group: RankGroup) -> list[AgentReport]:
+        spares = (self._context.registry.agents[key] for key in self._list_spares())
+        return [report for report in spares if not find_refusal(report, group.requirements)]
 
     def _is_restoring(self) -> bool:
         if self.record.outcome:

@@ -11,6 +11,8 @@ HASH_SEED_SETTING = "PYTHONHASHSEED"
 """A job that began before format version 4 lacks it, and accepts any value."""
 MIXED_ARITHMETIC = "mixed"
 """Its value in a job whose machines may differ in it."""
+LIBRARY_MISMATCH = "LibraryMismatchError"
+"""The error_type of a rank whose machine has other libraries than the checkpoint's."""
 LIBRARY_PREFIX = "library:"
 """Of the setting with the version of a library that a file of the job imports.
 

@@ -152,7 +152,7 @@ def _create_failure(session: Session, error: BaseException) -> Failure:
         return Failure(generation, "input", step, message, origin, error_type, fingerprint)
     is_starting = session.page.read().activity == "starting"
     if isinstance(error, StepmarkError) or (is_starting and is_usage_exit(error)):
-        return Failure(generation, "fatal", step, message)
+        return Failure(generation, "fatal", step, message, error_type=error_type)
     print(message, file=sys.stderr)
     location = locate_error(error)
     return Failure(generation, "exception", step, message, error_type=error_type, location=location)

@@ -30,6 +30,10 @@ _HASH_SEED = os.environ.get(HASH_SEED_SETTING) or "random"
 """A value that the job assigns has no effect on this process."""
 
 
+class LibraryMismatchError(MismatchError):
+    """Only versions of libraries differ, so another machine may be able to run the rank."""
+
+
 class Program:
     """Imports the job. A process has one.
 
@@ -109,7 +113,7 @@ class Program:
         user_code.log_dependencies(names)
 
     def _compare_imports(self, imports: dict[str, Import]) -> None:
-        differences, is_machine_fault = [], self.is_recovery
+        differences, is_machine_fault = [], True
         for key, actual in imports.items():
             expected = self._saved_imports.get(key, actual)
             fingerprints = {actual.fingerprint, expected.fingerprint}
@@ -132,7 +136,8 @@ class Program:
         if differences:
             text = "; ".join(dict.fromkeys(differences))  # A file may have two keys.
             # A DataError moves the rank, and another spare may have the checkpoint's libraries.
-            error_type = DataError if is_machine_fault else MismatchError
+            machine_error_type = DataError if self.is_recovery else LibraryMismatchError
+            error_type = machine_error_type if is_machine_fault else MismatchError
             raise error_type(f"the program differs from the checkpoint's: {text}")
 
 

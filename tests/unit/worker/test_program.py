@@ -10,6 +10,8 @@ import zipfile
 
 import pytest
 
+from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
+
 RANK_SOURCE = """
 import sys
 from pathlib import Path
@@ -238,6 +240,12 @@ def test_version_of_a_dependency_of_a_library_is_compared(tmp_path, setting):
     assert "dependency is 2.0, expected 1.0 (--allow-change dependencies accepts" in project.run()
     assert project.run(setting) == "accepted"
     assert project.run() == UNCHANGED
+
+
+def test_error_type_tells_the_leader_that_only_libraries_differ(tmp_path):
+    body = "try: restore()\nexcept Exception as error: print(type(error).__name__); sys.exit()\n"
+    body += "import cleaning"
+    assert upgrade_dependency_after_a_run(tmp_path, body).run() == LIBRARY_MISMATCH
 
 
 def test_recovery_does_not_compare_the_dependencies_of_libraries(tmp_path):

@@ -9,6 +9,7 @@ from stepmark.backoff import compute_backoff_seconds
 from stepmark.coordinator.scheduling.assignment import Link
 from stepmark.protocol.agent import AgentReport, Failure
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
 from stepmark.protocol.progress import NOT_WAITING
 from stepmark.protocol.text import join_names
 
@@ -169,6 +170,10 @@ class FailureDetector:
         is_settled = now - min(self._failure_times.values()) >= ATTRIBUTION_SECONDS
         if failure.cause not in ("fatal", "exit") and not is_settled:
             return None
+        if failure.error_type == LIBRARY_MISMATCH:
+            return FailureDiagnosis(
+                "fatal", (rank,), message, True, is_evidence=False, error_type=LIBRARY_MISMATCH
+            )
         if failure.cause in ("replay", "fatal"):
             return FailureDiagnosis(failure.cause, (rank,), message, stops_job=True)
         if failure.cause == "exchange":
