@@ -260,6 +260,7 @@ def test_restart_without_any_copy_of_a_file_names_it_and_deletes_nothing():
     expected = [(dict(disk.fragments), dict(disk.manifests)) for disk in disks]
     cluster.relaunch_job()
     cluster.run_for(LONG_WAIT_SECONDS)
+    assert "manifests" in {status.loss for status in cluster.list_statuses()}
     statuses = cluster.list_statuses()
     assert any(s.state == "waiting" and f"{digest.hex()}; copy it" in s.message for s in statuses)
     assert [(disk.fragments, disk.manifests) for disk in disks] == expected

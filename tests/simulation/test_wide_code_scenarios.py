@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from stepmark.cli.archive_advice import LOSS_MESSAGES
 from stepmark.protocol.control import Command
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.domain_faults import assign_domains, check_redundancy
@@ -155,7 +154,7 @@ def test_larger_loss_deletes_nothing_and_runs_no_older_step(loss_count, are_disk
     cluster.run_for(3 * LONG_WAIT_SECONDS)
     (status,) = cluster.list_statuses()
     assert status.state == ("failed" if are_disks_wiped and status.has_quorum else "waiting")
-    assert any(message in status.message for message in LOSS_MESSAGES)
+    assert status.loss == ("fragments" if loss_count == 4 else "voters")
     assert [checkpoint.step for checkpoint in checker.newest.checkpoints] == [4, 8, 12]
     assert {s.digest for s in checker.live_objects.values()} == {s.digest for s in objects.values()}
     assert set(checker.start_steps.values()) <= {0, 12}

@@ -10,14 +10,6 @@ from collections.abc import Sequence
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, JobConfig
 from stepmark.protocol.control import ArchiveStatus, JobStatus
 
-LOSS_MESSAGES = (
-    "is on unavailable storage nodes",
-    "is damaged beyond repair",
-    "waiting for a quorum of storage nodes; missing",
-    "a majority of storage nodes lost their data",
-    "holds a job: their data is lost",
-)
-"""docs/failures.md describes each."""
 DEADLINE_VARIABLE = "STEPMARK_CREATE_DEADLINE"
 DIRECTORY_SUFFIX = "-from-archive"
 _REPLACED_OPTIONS = ("--dir", "--from-archive", "--from-step", "--create-deadline")
@@ -37,7 +29,7 @@ class ArchiveAdvice:
         """Return the lines to print, once for each loss that outlasts a restart of the nodes."""
         # A coordinator without a quorum names no archive, so the known step may be too old.
         self._archive = status.archive or self._archive
-        if not any(message in status.message for message in LOSS_MESSAGES):
+        if status.loss is None:
             self._loss_time = None
             self._is_shown &= status.state != "running"
             return []
@@ -51,7 +43,7 @@ class ArchiveAdvice:
     def _describe_command(self, archive: ArchiveStatus) -> str:
         step = "if it has a copy yet" if archive.step is None else f"step {archive.step} or later"
         text = (
-            "the job lacks storage nodes that it needs, and has deleted nothing. If their disks "
+            "the job lacks storage nodes or files that it needs, and has deleted nothing. If they "
             "are gone for good, end the job on every machine, and resume from the archive "
             f"({step}), which repeats all later steps and their output."
         )

@@ -13,6 +13,7 @@ from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.unrecoverable import UnrecoverableState
 from stepmark.protocol.archive import create_origin_state
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.control import LossCause
 from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import (
@@ -123,6 +124,14 @@ class Campaign:
                 "node; restart with a new one"
             )
         return ""
+
+    def find_loss(self) -> LossCause | None:
+        record = self._proposer.known
+        if record is None or record.version == NO_VERSION:
+            return "voters" if self.unrecoverable.message and not self._archive_error else None
+        if not has_majority(record, self._registry.get_acceptors()):
+            return "voters"
+        return "manifests" if self._proposer.download.unavailable_digests else None
 
     def describe_missing_quorum(self) -> str:
         record, nodes = self._proposer.known, self._registry.get_acceptors()

@@ -260,6 +260,7 @@ class CoordinatorMachine:
         status = JobStatus(
             state="failed" if campaign.unrecoverable.message else state,
             message=campaign.message,
+            loss=campaign.find_loss(),
             generation=record.version.generation if record else 0,
             step=record.get_reached_step() if record else 0,
             committed_step=checkpoint.step if checkpoint else 0,
@@ -285,6 +286,7 @@ class CoordinatorMachine:
                 state=outcome.get_launch_outcome().state,
                 message=outcome.get_launch_outcome().message,
                 finished_launch_ids=list_finished_launchers(final_record),
+                loss=None,
                 is_leader=False,
                 superseded_launch_ids=outcome.launch_ids,
             )

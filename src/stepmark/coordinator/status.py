@@ -30,6 +30,8 @@ def add_leader_status(
     is_active = state in ("running", "waiting") and not leader.record.outcome
     if is_active and group and group.is_throttled(context.config.failure_timeout):
         message = "; ".join(filter(None, (THROTTLED_MESSAGE, message)))
+    if state in ("waiting", "failed") and leader.rewrites.lacks_fragments:
+        status = replace(status, loss=status.loss or "fragments")
     status = leader.drains.add_status(status, leader.record)
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
     quarantines = leader.recorder.create_attribution(leader.record).list_quarantines()

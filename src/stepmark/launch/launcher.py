@@ -123,6 +123,7 @@ def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
         previous,
         state=status.state if keeps_reported_state else "recovering",
         message=status.message if keeps_reported_state else "electing a leader",
+        loss=status.loss,
         is_leader=False,
         has_quorum=False,
         superseded_launch_ids=status.superseded_launch_ids,

@@ -90,6 +90,10 @@ class LostTime(Struct, frozen=True):
     by_machine: dict[str, float]
 
 
+LossCause = Literal["voters", "manifests", "fragments"]
+"""What the live storage nodes lack, so that the job cannot resume without other disks."""
+
+
 class ArchiveStatus(Struct, frozen=True):
     url: str
     step: int | None
@@ -127,6 +131,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     checkpoint_interval_seconds: float | None = None
     snapshot_interval_seconds: float | None = None
     redundancy: int | None = None
+    loss: LossCause | None = None
     parity_count: int = 1
     fragments_per_domain: int = 1
     storage_nodes_per_disk: int | None = None

@@ -46,18 +46,28 @@ def test_job_survives_the_loss_of_three_of_twelve_machines(machines, job):
     assert json.loads(machines.call("verify", "--json").stdout)["redundancy"] == 3
 
 
-def test_printed_command_resumes_from_the_archive_after_a_larger_loss(machines, expected_output):
+@pytest.mark.parametrize("loss", ["voters", "manifests"])
+def test_printed_command_resumes_from_the_archive_after_a_larger_loss(
+    machines, expected_output, loss
+):
     archive = machines.root / "archive"
     options = ("--coordinators", 1, "--checkpoint-steps", 5, "--failure-timeout", 2)
     machines.hold_at("step-7")
-    machines.start(range(3), "--create", "--archive", archive, "--milestone-steps", 5, *options)
+    options += ("--archive", archive, "--milestone-steps", 5)
+    machines.start(range(3), "--create", *options)
     machines.wait_for_status(lambda status: (status["archive"] or {}).get("step") == 5)
     fragments = set((machines.root / machines.hosts[0]).glob("*/fragments/*"))
-    destroy_machines(machines, [1, 2])
+    if loss == "voters":
+        destroy_machines(machines, [1, 2])
+    else:
+        machines.kill()
+        for path in machines.root.glob("*/storage/manifests/*"):
+            path.unlink()
+        machines.start(range(3), *options)
     log_path = machines.root / "machine-0.log"
-    wait_until(lambda: "--from-archive" in log_path.read_text(), machines.read_logs)
+    wait_until(lambda: "--from-archive /" in log_path.read_text(), machines.read_logs)
     machines.kill()
-    (command,) = (line for line in log_path.read_text().splitlines() if "--from-archive" in line)
+    (command,) = (line for line in log_path.read_text().splitlines() if "--from-archive /" in line)
     machines.hold_at(None)
     for index, host in enumerate(machines.hosts[:3]):
         program, *arguments = (host if a == machines.hosts[0] else a for a in shlex.split(command))

@@ -6,8 +6,8 @@ from stepmark.protocol.control import ArchiveStatus, JobStatus
 
 ARCHIVE = ArchiveStatus("s3://bucket/a b", 40, 1.0, "", False)
 RUNNING = JobStatus(state="running", archive=ARCHIVE)
-WAITING = JobStatus(state="waiting", message="waiting for a quorum of storage nodes; missing: a")
-FAILED = JobStatus(state="failed", message="a majority of storage nodes lost their data: a")
+WAITING = JobStatus(state="waiting", loss="voters")
+FAILED = JobStatus(state="failed", loss="fragments")
 
 
 def test_advice_follows_only_a_lasting_loss_and_is_shown_once_for_each():

@@ -47,6 +47,8 @@ class Rewrites:
     ) -> None:
         self.has_garbage = False
         self.redundancy: int | None = None
+        self.lacks_fragments = False
+        """Whether the newest checkpoint, or output that the job still needs, is unreadable."""
         self.import_count = 0
         self.last_error = ""
         """Of the last task, while there is more to do."""
@@ -117,6 +119,11 @@ class Rewrites:
         counted = [r for key, r in redundancies.items() if key not in ignored]
         counted += map(storage.get_reported_redundancy, scope.samples)
         self.redundancy = min(counted, default=None)
+        newest = record.replace_index(checkpoints=record.checkpoints[-1:])
+        self.lacks_fragments = (self.redundancy or 0) < 0 and any(
+            stored.holders and redundancies[stored.key] < 0 and stored.key not in ignored
+            for stored in newest.iterate_objects()
+        )
         self.import_count = sum(not stored.holders for stored in objects.values())
         damaged = list(filter(is_repairable, objects.values()))
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
