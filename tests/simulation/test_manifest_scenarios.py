@@ -268,6 +268,24 @@ def test_restart_without_any_copy_of_a_file_names_it_and_deletes_nothing():
     cluster.run_to_end()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost_manifest_gets_no_advice")
+def test_job_whose_newest_manifest_is_lost_elects_a_leader_for_a_rollback():
+    cluster = start_cluster()
+    stop_and_shut_down(cluster)
+    disks = [host.disk for host in cluster.list_hosts("storage")]
+    digests = cluster.checker.manifests.digests
+    step = cluster.get_committed_step()
+    older = max(v for v, r in cluster.checker.synced.items() if r.get_committed_step() < step)
+    largest = max(
+        get_live_digests(cluster) - digests[older], key=lambda d: len(disks[0].manifests[d])
+    )
+    for disk in disks:
+        del disk.manifests[largest]
+    cluster.relaunch_job()
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader()
+
+
 def test_job_survives_the_loss_of_the_domain_that_has_most_copies():
     cluster = start_racks((10, 1, 1))
     drop_manifests_to(cluster, cluster.list_hosts("storage")[-1:])

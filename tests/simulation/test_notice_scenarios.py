@@ -220,3 +220,10 @@ def test_serving_machines_leave_one_by_one_and_move_nothing_that_the_job_can_los
         cluster.run_until(lambda key=launcher: key in leader.get_status().released_launchers)
         cluster.cut_power(host)
     assert cluster.checker.newest.version == version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_two_remaining_machines_get_all_data():
+    cluster = start_machines(5, 5, segment_bytes=1000)
+    reclaim_hosts(cluster, cluster.hosts[2:])
+    assert has_full_redundancy(cluster)

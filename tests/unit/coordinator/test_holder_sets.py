@@ -30,6 +30,13 @@ def test_large_loss_seldom_destroys_an_object_after_weighting_and_repairs(machin
     assert excess_share < 0.15
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_small_fleet_survives_a_rack_that_no_failure_domain_names():
+    fleet = Fleet(128, Variant(pin_count=0), seed=0)
+    fleet.run_history(round_count=2)
+    assert fleet.estimate_risks(draw_count=100)[1] == 0
+
+
 def test_simulation_shows_the_risk_of_a_single_ring():
     fleet = Fleet(537, Variant(has_groups=False, pin_count=0), seed=0)
     fleet.run_history(round_count=2)

@@ -137,3 +137,18 @@ def test_deep_value_is_saved(request):
         restore_copy({10: value})
     except (UsageError, ValueError) as error:
         raise AssertionError(error) from error
+
+
+def test_shuffled_loader_that_a_step_creates_continues_its_order():
+    torch = pytest.importorskip("torch")
+
+    def run_job(worker):
+        state, loaders = {"orders": []}, {}
+        for _ in worker.steps(state, process_local=["loaders"]):
+            if not loaders:
+                generator = torch.Generator().manual_seed(0)
+                loaders[0] = torch.utils.data.DataLoader(range(8), 8, True, generator=generator)
+            state["orders"].append(next(iter(loaders[0])).tolist())
+        return state["orders"]
+
+    check_exact_or_refused(run_job)
