@@ -439,3 +439,4 @@ I did not read their replacements), the two archive refusals, the receiver count
 - `test_two_old_images_of_an_earlier_launch_join_once_the_job_runs` follows the new advice, and empties both directories. Two such disks cannot be told from
   the originals of a copy, so they are now ignored at any time. `notice_faults.send_notice` names the launcher, and also models the last archive copy and serving.
 - The tests of the archive's advice check `loss` instead of a phrase of the message.
+- The stub of a plan in `test_blocked_drain.py` has a launch id.

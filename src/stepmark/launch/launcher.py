@@ -171,9 +171,9 @@ def run_launch(
                 _wait_for_other_machines(plan, supervisor, poller, status, {"agent"})
             elif keep_serving:
                 start_repair_agent(plan, supervisor)
-                is_served = not is_terminating.is_set()
+                may_get_notice = plan.machine and not is_terminating.is_set()
                 status = _serve_job(supervisor, poller, observer, status, is_terminating)
-                if is_served:
+                if may_get_notice:
                     _wait_for_evacuation(plan, supervisor, poller, status)
             if plan.machine and not _has_left(plan, status) and not keep_serving:
                 if status.state == "failed" and not status.is_leader:

@@ -33,7 +33,9 @@ def test_sigterm_ends_a_machine_whose_drain_is_blocked(tmp_path, state, drain_er
         assert time.monotonic() < deadline
 
     job, is_terminating = JobConfig(failure_timeout=0.01), threading.Event()
-    plan = SimpleNamespace(nodes=[], job=job, run_dir=tmp_path, machine="host0:7450", job_id=0)
+    plan = SimpleNamespace(
+        nodes=[], job=job, run_dir=tmp_path, machine="host0:7450", job_id=0, launch_id=1
+    )
     is_terminating.set()
     supervisor = SimpleNamespace(poll_nodes=poll_nodes)
     final = _wait_for_end(plan, supervisor, poller, SilentObserver(), is_terminating)
@@ -54,7 +56,9 @@ def test_sigterm_ends_a_machine_whose_last_copy_fails_late_in_each_upload(tmp_pa
         time.sleep(0.02)
 
     job, is_terminating = JobConfig(failure_timeout=0.1), threading.Event()
-    plan = SimpleNamespace(nodes=[], job=job, run_dir=tmp_path, machine="host0:7450", job_id=0)
+    plan = SimpleNamespace(
+        nodes=[], job=job, run_dir=tmp_path, machine="host0:7450", job_id=0, launch_id=1
+    )
     is_terminating.set()
     supervisor = SimpleNamespace(poll_nodes=poll_nodes)
     final = _wait_for_end(plan, supervisor, poller, SilentObserver(), is_terminating)
