@@ -80,7 +80,7 @@ class NoticeFaults:
     def _signal_host(self, host: Host) -> None:
         """A notice moves nothing once the outcome is proposed."""
         leader = self._cluster.find_leader()
-        if leader and leader.machine.leader._outcome:
+        if self._cluster.checker.newest.outcome or (leader and leader.machine.leader._outcome):
             self._hosts.remove(host)
         else:
             send_notice(self._cluster, host)

@@ -20,6 +20,7 @@ from tests.simulation.loss_faults import LossFaults, draw_fleet
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
 from tests.simulation.manifest_faults import ManifestFaults
 from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
+from tests.simulation.packing_model import add_random_packing
 from tests.simulation.tolerance import can_lose_fragments, can_lose_manifests, keeps_quorum
 
 FAULT_SECONDS = 10.0
@@ -51,6 +52,8 @@ LOSS_SEEDS = range(83_000_000, 84_000_000)
 """These seeds run on 12 to 32 machines, and destroy several of them together."""
 MANIFEST_SEEDS = range(47_000_000, 48_000_000)
 """These seeds also withhold and damage manifest files. The odd ones have uneven domains."""
+PACKING_SEEDS = range(73_000_000, 74_000_000)
+"""With these seeds, most machines start an extra agent when the job has no spare."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -147,6 +150,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in NOTICE_SEEDS:
         cluster = Cluster(draw_notice_settings(settings, rng), seed)
         NoticeFaults(cluster, rng)
+        if rng.random() < 0.6:
+            add_random_packing(cluster, rng)
         return cluster
     if seed in LOSS_SEEDS:
         settings, sizes = draw_fleet(settings, rng)
@@ -158,6 +163,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
+    if seed in PACKING_SEEDS:
+        add_random_packing(cluster, rng)
     faults = RandomFaults(cluster, rng)
     if seed in MANIFEST_SEEDS:
         ManifestFaults(cluster, rng, FAULT_SECONDS)

@@ -36,6 +36,7 @@ from tests.simulation.random_faults import (
     MANIFEST_SEEDS,
     MOVING_SEEDS,
     NOTICE_SEEDS,
+    PACKING_SEEDS,
     SHARING_SEEDS,
     SLOW_UPLOAD_SEEDS,
     VARIABLE_SEEDS,
@@ -271,6 +272,12 @@ def test_job_keeps_every_promise_while_manifest_files_are_withheld_and_damaged()
     results = [run_seed(seed) for seed in MANIFEST_SEEDS[: SEEDS_PER_TEST // 3]]
     assert {result.seed: result.error for result in results if result.error} == {}
     assert set(MANIFEST_FAULT_KINDS) <= {e.name for result in results for e in result.events}
+
+
+def test_job_with_extra_agents_keeps_every_promise_under_random_faults():
+    results = [run_seed(seed) for seed in PACKING_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    assert any(event.name == "extra_agent" for result in results for event in result.events)
 
 
 def test_empty_disks_do_not_decide_which_history_is_the_jobs():

@@ -31,6 +31,7 @@ from stepmark.protocol.archive import ArchiveResult, CopyObject
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
+from stepmark.protocol.packing import MemoryReport
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -70,6 +71,7 @@ class AgentMachine:
         self.transferred_bytes = self.archive_progress = self.rewrite_progress = self.part_size = 0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
+        self.memory: MemoryReport | None = None
         self.file_list_requests: tuple[FileListRequest, ...] = ()
         self._info = info
         self._failure_timeout = failure_timeout
@@ -96,6 +98,12 @@ class AgentMachine:
         self._progress_time = self._snapshot_time = self._running_time = 0.0
         self._report_count = 0
         self._published: tuple[object, ...] = ()
+
+    def get_stepping_rank(self, progress: Progress) -> int | None:
+        """Return the assigned rank once the worker has completed a step of it."""
+        assignment = self.directive.assignment
+        is_current = progress.generation == self.directive.generation
+        return assignment.rank if assignment and is_current and progress.totals.step_count else None
 
     def handle_directive(self, now: float, directive: AgentDirective) -> list[AgentAction]:
         current = self.directive
@@ -390,6 +398,7 @@ class AgentMachine:
             rewrite_progress=self.rewrite_progress,
             retries_import=self._retries_import(),
             suspended_seconds=self._get_suspended_seconds(now),
+            memory=self.memory,
             has_restored=bool(directive.assignment and buffers.restored),
         )
         return [Publish(report)]

@@ -28,6 +28,7 @@ from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.cpu_activity import CpuActivity
 from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_reserve import MemoryReserve
+from stepmark.agent.memory_usage import MemoryUsage
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_supervisor import WorkerSupervisor
@@ -40,6 +41,7 @@ from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.gate import Gate
 from stepmark.protocol.launch import extract_options
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.protocol.progress import Progress
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerMessage
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
@@ -78,6 +80,9 @@ class AgentNode:
         self._running: dict[str, Transfer] = {}
         self._reserve = MemoryReserve()
         self._cpu = CpuActivity()
+        self._memory = None
+        if not info.is_in_local_cluster:
+            self._memory = MemoryUsage(config.memory.buffers, config.job.pack_ranks)
         self._gate = Gate(config.gate)
         self._gate.open()
         self._may_gate = config.gate and config.job.upload_bytes_per_second is None
@@ -126,7 +131,15 @@ class AgentNode:
             self._machine.rewrite_progress = rewrite.total_bytes
         now, pid = time.monotonic(), self._workers.worker.process.pid
         self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
+        self._measure_memory(progress)
         self._execute_actions(self._machine.handle_tick(now, progress))
+
+    def _measure_memory(self, progress: Progress) -> None:
+        if self._memory:
+            machine, pid = self._machine, self._workers.worker.process.pid
+            machine.memory = self._memory.measure_memory(
+                time.monotonic(), pid, machine.part_size, machine.get_stepping_rank(progress)
+            )
 
     def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
         if isinstance(directive, CoordinatorList):
@@ -142,13 +155,15 @@ class AgentNode:
         self._execute_actions(actions)
         self._machine.file_list_requests = self._workers.answer_requests(directive)
         self._links.update_addresses(directive.coordinators)
-        if directive.spare_buffer_size:
+        if directive.spare_buffer_size and not is_extra_agent(self._config.name):
             prefault_in_background(self._buffers[:2], directive.spare_buffer_size)
 
     def _handle_worker_message(self, message: WorkerMessage) -> None:
         self._execute_actions(self._machine.handle_worker_message(time.monotonic(), message))
         if isinstance(message, ProgressMessage):
             self._handle_tick()
+        else:  # The first commit must find the rank's peak, also if it precedes the next tick.
+            self._measure_memory(self._workers.read_progress())
 
     def _handle_death(self, exit_code: int, progress: Progress) -> None:
         now = time.monotonic()

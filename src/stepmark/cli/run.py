@@ -135,6 +135,13 @@ def run_machine(
         ),
     ] = 3,
     agents: Annotated[int, Option(min=0, max=1024, help="Worker slots on this machine.")] = 1,
+    pack_ranks: Annotated[
+        bool,
+        Option(
+            help="Without a spare, run up to twice --agents ranks here, if memory allows.",
+            rich_help_panel=CLUSTER,
+        ),
+    ] = True,
     storage: Annotated[
         bool, Option(help="Run a storage node on this machine.", rich_help_panel=CLUSTER)
     ] = True,
@@ -181,6 +188,7 @@ def run_machine(
         target=target,
         args=tuple(args or ()),
         workers=workers if target else 0,
+        pack_ranks=pack_ranks,
         storage_nodes=storage_nodes or max(MINIMUM_VOTERS, workers // max(1, agents)),
         create=may_create and (create or job.archive_url is not None),
     )

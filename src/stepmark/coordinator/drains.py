@@ -7,7 +7,7 @@ A forced drain follows SIGTERM, which is a notice that the machine's disk may be
 the job cannot afford it, the job stops, and evacuation.py delays that until the data has moved.
 """
 
-from collections.abc import Collection, Iterable, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -53,11 +53,16 @@ class DrainPlan(NamedTuple):
 class Drains:
     """Lasts for one generation."""
 
-    def __init__(self, context: CoordinatorContext) -> None:
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        can_pack_ranks: Callable[[float, ControlRecord, Collection[int]], bool],
+    ) -> None:
         self.plan = DrainPlan()
         self.drained_nodes: set[int] = set()
         """An attempt that began before their drain may not commit a fragment on them."""
         self._context = context
+        self._can_pack_ranks = can_pack_ranks
         self._registry = context.registry
         self._first_attempt = 0
         """From this attempt on, no placement has a node of the plan."""
@@ -167,7 +172,7 @@ class Drains:
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
             if not recent:
                 return plan._replace(signalled_nodes=signalled)
-        elif not is_ending and self._may_proceed(record, chosen):
+        elif not is_ending and self._may_proceed_packed(now, record, chosen):
             plan = self._create_plan(record, chosen)
         else:
             plan = self._create_evacuation_plan(record, chosen)
@@ -312,7 +317,17 @@ class Drains:
             return True  # An earlier leader has decided.
         return self._can_afford(record, drains)
 
-    def _can_afford(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
+    def _may_proceed_packed(
+        self, now: float, record: ControlRecord, drains: Sequence[Drain]
+    ) -> bool:
+        return self._may_proceed(record, drains) or (
+            self._can_afford(record, drains, needs_agents=False)
+            and self._can_pack_ranks(now, record, _list_process_ids(self._context, drains))
+        )
+
+    def _can_afford(
+        self, record: ControlRecord, drains: Sequence[Drain], needs_agents: bool = True
+    ) -> bool:
         """A node that has just exited counts as remaining, because its launcher restarts it."""
         context, registry = self._context, self._registry
         pending = [drain for drain in drains if not drain.is_complete]
@@ -327,7 +342,8 @@ class Drains:
             for role, info in nodes + registry.list_expected_nodes()
             if _get_launcher(info) not in launchers and info.process_id not in unusable
         ]
-        workers = 0 if process_ids.isdisjoint(registry.agents) else record.world_size
+        needs_agents &= not process_ids.isdisjoint(registry.agents)
+        workers = record.world_size if needs_agents else 0
         requested = {drain.launcher for drain in pending if not drain.is_forced}
         storage_launchers = (_get_launcher(report.info) for report in registry.storage.values())
         storage_nodes = 0 if requested.isdisjoint(storage_launchers) else MINIMUM_VOTERS

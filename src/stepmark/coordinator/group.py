@@ -15,6 +15,7 @@ from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
 from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport, Assignment
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.lost_variables import REFUSAL_REASON, RESUME_ADVICE
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord, ObjectKey
 
@@ -38,6 +39,8 @@ class RankGroup:
         failed_steps: Collection[int] = (),
     ) -> None:
         self.assignments = assignments
+        names = (context.registry.agents[process_id].info.name for process_id in assignments)
+        self.extra_agent_names = tuple(filter(is_extra_agent, names))
         self.checkpoints = Checkpoints(context, now, record, allocate_attempt)
         self.detector = FailureDetector(
             context.config,

@@ -78,7 +78,7 @@ class Leader:
             context, self.generation, lambda: self.rewrites.import_count > 0
         )
         self.moves = Moves(context, history, self.record)
-        self.drains = Drains(context)
+        self.drains = Drains(context, self.formation.can_pack_ranks)
         self.evacuation = Evacuation(context)
         self.draining: set[int] = set()
         self.storage = StorageMap({}, (), 1, 1)
@@ -196,6 +196,8 @@ class Leader:
 
     def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
+        if not self._must_stop:
+            self.formation.update_extra_agents(now, record, self.group, self.draining)
         if self.group is None:
             self._form_group(now)
         if (group := self.group) is None:
@@ -257,7 +259,7 @@ class Leader:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
             self.moves.plan_batch(now, record, group, self.draining)
-            hold = self._must_stop or is_moving or bool(self.moves.batch)
+            hold = self._must_stop or is_moving or self.moves.needs_hold
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
 

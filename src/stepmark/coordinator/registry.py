@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Mapping
 
+from stepmark.coordinator.scheduling.memory import RankPeaks
 from stepmark.coordinator.voters import choose_witnesses
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
@@ -50,6 +51,9 @@ class Registry:
         """Seconds of silence of the processes that the last check removed."""
         self.agent_exit_time = float("-inf")
         """The time of the last report of the agents that are gone."""
+        self.agent_join_time = float("-inf")
+        """The time of the newest agent's first report."""
+        self.rank_peaks = RankPeaks()
         self.exited_agent: tuple[float, NodeInfo] | None = None
         """The last that closed its connection, with the time of its last report."""
         self.unreliable_nodes: dict[int, float] = {}
@@ -89,6 +93,8 @@ class Registry:
         if isinstance(report, CoordinatorReport):
             self.coordinators[process_id] = report
             return previous is None
+        if previous is None:
+            self.agent_join_time = now
         return self._add_agent_report(report)
 
     def remove_process(self, process_id: int) -> None:
@@ -245,6 +251,7 @@ class Registry:
             return report.rewrite is not None
         previous = self.agents.get(report.info.process_id)
         self.agents[report.info.process_id] = report
+        self.rank_peaks.add_report(report.memory)
         self._stage_counts[_get_upload_stage(report)] += 1
         if previous is None or self._remove_from_stage(previous):
             return True

@@ -58,6 +58,7 @@ def add_leader_status(
         refused_spares=_describe_refused_spares(context, leader),
         is_evacuating=leader.rewrites.is_evacuating and status.has_quorum,
         released_launchers=leader.evacuation.released_launchers,
+        extra_agents=leader.formation.packing.agent_names,
         drain_error=_describe_drain_error(context, leader),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
     )
@@ -152,9 +153,12 @@ def _get_state(
     if leader.set_commit.attempt:
         return "recovering", "committing the local snapshots"
     if group is None:
-        return (
-            ("waiting", leader.formation.message) if leader.formation.message else (preparing, "")
-        )
+        message, packing = leader.formation.message, leader.formation.packing
+        if count := packing.request_count:
+            return preparing, f"there is no spare; starting {format_count(count, 'extra agent')}"
+        if message:
+            return "waiting", "; ".join(filter(None, (message, packing.message)))
+        return preparing, ""
     if stalled := list_stalled_readers(group.reports):
         machines = join_names({report.info.machine for report in stalled})
         return "waiting", f"waiting for the dataset's store on {machines}: {stalled[0].store_error}"

@@ -10,6 +10,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
+from stepmark.launch.extra_agents import ExtraAgents
 from stepmark.launch.log_forwarding import LogForwarder
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
@@ -203,6 +204,7 @@ def _wait_for_end(
     reply_time = poll_time = time.monotonic()
     waiting_seconds = 0.0
     own_addresses = [node.address for node in plan.nodes if node.role == "coordinator"]
+    extra_agents = ExtraAgents(plan, supervisor)
     pause_monitor = PauseMonitor(_read_boot_time(), plan.job.failure_timeout)
     while True:
         supervisor.poll_nodes(POLL_SECONDS, is_terminating.is_set())
@@ -273,6 +275,7 @@ def _wait_for_end(
             status = replace(status, state="waiting", message=message)
         if status.state in FINAL_STATES:
             return get_command_result(plan, status, has_joined)
+        extra_agents.apply_status(status)
         has_joined |= status.is_leader and not is_new_launch(plan, status)
         if (error := poller.client.authentication_error) and not is_created:
             # This machine's own coordinator answers, but only knows that nodes are missing.

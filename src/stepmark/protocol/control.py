@@ -154,6 +154,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """Data is moving from machines that got SIGTERM, whatever the state."""
     released_launchers: tuple[tuple[str, int], ...] = ()
     """After an outcome: the machine and launch id of those that may exit after their SIGTERM."""
+    extra_agents: tuple[str, ...] | None = None
+    """The names of those that the launchers must run. None changes nothing."""
     needed_machines: tuple[str, ...] = ()
     drains: tuple[Drain, ...] = ()
     coordinators: tuple[Address, ...] = ()

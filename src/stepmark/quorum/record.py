@@ -383,6 +383,8 @@ class DiagnosticsSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     machine_loss_count: int = 0
     """Of the failures that ended a running generation, those that lost a rank's memory."""
     speeds: Speeds = field(default_factory=Speeds)
+    rank_peak_megabytes: tuple[int, ...] = ()
+    """The projected peak memory of each rank, so that any leader can pack the ranks."""
     timeline: bytes = b""
     """For reports. It is encoded, so no content of it can make the record unreadable."""
     lost_variables: tuple[LostVariable, ...] = ()

@@ -50,6 +50,8 @@ class FailureHistory:
     """What adapts a coordinator's timeouts. Unlike the failure log, it is not stored."""
 
     evicted: set[int] = field(default_factory=set)
+    tried_spares: set[int] = field(default_factory=set)
+    """The agents for which packed ranks have last been restarted."""
     broken_links: dict[Link, float] = field(default_factory=dict)
     counts: Counter[tuple[str, int]] = field(default_factory=Counter)
     """Failures by cause and step."""
@@ -73,6 +75,9 @@ class FailureHistory:
 
     def record_trial_end(self, step: int) -> None:
         self.trial_end_step = step
+
+    def record_tried_spares(self, spares: Collection[int]) -> None:
+        self.tried_spares = set(spares)
 
     def list_broken_links(self, now: float) -> set[Link]:
         self.broken_links = {link: end for link, end in self.broken_links.items() if end > now}

@@ -5,12 +5,15 @@ from functools import partial
 from typing import NamedTuple
 
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.recovery.attribution import Quarantine, is_single_host
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
-from stepmark.coordinator.scheduling.assignment import apply_moves, assign_ranks
+from stepmark.coordinator.scheduling.assignment import MachineHealth, apply_moves, assign_ranks
 from stepmark.coordinator.scheduling.file_lists import record_file_lists
 from stepmark.coordinator.scheduling.launches import is_recovery, list_accepted_changes
+from stepmark.coordinator.scheduling.packing import Packing, create_placeholders
+from stepmark.coordinator.scheduling.rank_fitting import RankPlacement
 from stepmark.coordinator.scheduling.requirements import (
     allow_mixed_arithmetic,
     choose_requirements,
@@ -23,6 +26,7 @@ from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
 from stepmark.protocol.fingerprint import omit_libraries
 from stepmark.protocol.launch import LaunchRequirements
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 
@@ -44,6 +48,7 @@ class GroupFormation:
         self, context: CoordinatorContext, history: FailureHistory, recorder: FailureRecorder
     ) -> None:
         self.message = ""
+        self.packing = Packing(context)
         self._context = context
         self._history = history
         self._recorder = recorder
@@ -98,7 +103,10 @@ class GroupFormation:
             if now - self._loading_time < config.failure_timeout:
                 return {}
         checkpoint = record.get_newest_checkpoint()
-        process_ids = self._choose_ranks(now, record, eligible_agents)
+        placement = self._place_ranks(now, record, eligible_agents, excluded)
+        if len(process_ids := placement.list_started_agents()) < record.world_size:
+            self.message = "waiting for a node"
+            return {}
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         fingerprint = record.index.input_fingerprint
         if checkpoint is None and not fingerprint:
@@ -138,8 +146,32 @@ class GroupFormation:
         new = {report.info.process_id for report in usable if report.last_rank is None}
         if len(usable) < record.world_size or len(new) == len(usable):  # Or a cold start.
             return {}
-        process_ids = self._choose_ranks(now, record, usable)
-        return {key: rank for rank, key in enumerate(process_ids) if key in new}
+        ranks = self._place_ranks(now, record, usable, excluded).list_started_agents()
+        return {key: rank for key, rank in ranks.items() if key in new}
+
+    def update_extra_agents(
+        self, now: float, record: ControlRecord, group: RankGroup | None, draining: Collection[int]
+    ) -> None:
+        if group is None or not group.assignments.keys().isdisjoint(draining):
+            self.packing.request_agents(now, record, self._plan_packing(now, record, draining))
+        elif group.is_running:
+            self.packing.keep_agents(group.extra_agent_names)
+
+    def can_pack_ranks(self, now: float, record: ControlRecord, excluded: Collection[int]) -> bool:
+        """Whether extra agents can take the ranks for which the other agents do not suffice."""
+        placement = self._plan_packing(now, record, excluded)
+        return placement is not None and not placement.unplaced_peaks
+
+    def _plan_packing(
+        self, now: float, record: ControlRecord, excluded: Collection[int]
+    ) -> RankPlacement | None:
+        """Return None if packing is not needed, or is turned off on every machine."""
+        if not self.packing.is_possible():
+            return None
+        usable = self._find_candidates(record, excluded).usable
+        if not 0 < len(_list_regular_agents(usable)) < record.world_size:
+            return None
+        return self._place_ranks(now, record, usable, excluded)
 
     def _find_candidates(self, record: ControlRecord, excluded: Collection[int]) -> _Candidates:
         agents = [
@@ -160,19 +192,35 @@ class GroupFormation:
             agents, requirements, list(filter(None, refusals.values())), usable, blocking
         )
 
+    def _place_ranks(
+        self,
+        now: float,
+        record: ControlRecord,
+        agents: list[AgentReport],
+        excluded: Collection[int],
+    ) -> RankPlacement:
+        if len(regular := _list_regular_agents(agents)) >= record.world_size:
+            agents = regular
+        placeholders = create_placeholders(agents[0], record.world_size - len(agents))
+        health = self._recorder.create_attribution(record).assess_machines()
+        reports = {report.info.process_id: report for report in agents}
+        process_ids = self._choose_ranks(now, record, agents + placeholders, health)
+        order = [reports.get(process_id) for process_id in process_ids]
+        return self.packing.place_ranks(record, order, agents, excluded, health.displaced_ranks)
+
     def _choose_ranks(
-        self, now: float, record: ControlRecord, eligible_agents: list[AgentReport]
+        self, now: float, record: ControlRecord, agents: list[AgentReport], health: MachineHealth
     ) -> list[int]:
         checkpoint, history = record.get_newest_checkpoint(), self._history
         return assign_ranks(
             record.world_size,
-            apply_moves(eligible_agents, record.diagnostics.speeds.moves),
+            apply_moves(agents, record.diagnostics.speeds.moves),
             checkpoint,
             history.evicted,
             history.list_broken_links(now),
             list_busy_machines(self._context, record),
             partial(get_slowness, record),
-            self._recorder.create_attribution(record).assess_machines(),
+            health,
         )
 
     def _describe_missing_agents(
@@ -209,6 +257,10 @@ class GroupFormation:
         machines = {report.info.machine for report in agents if report.environment is None}
         is_slow = now - self._import_wait_time > timeout
         return f"waiting for the job's import on {join_names(machines)}" if is_slow else ""
+
+
+def _list_regular_agents(agents: list[AgentReport]) -> list[AgentReport]:
+    return [report for report in agents if not is_extra_agent(report.info.name)]
 
 
 def _describe_quarantines(quarantines: dict[str, Quarantine]) -> str:

@@ -20,7 +20,9 @@ from stepmark.coordinator.scheduling.speeds import (
     measure_ranks,
     plan_moves,
 )
+from stepmark.coordinator.scheduling.spreading import Spreading
 from stepmark.coordinator.scheduling.trial import TrialPhase
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.speeds import Move, Speeds
@@ -43,9 +45,14 @@ class Moves:
         """The moves that wait for a held checkpoint."""
         self._context = context
         self._history = history
+        self._spreading = Spreading(context, history)
         self._check_time = float("-inf")
         self._lost_seconds = 0.0
         """What a batch would have saved since one last promised no gain."""
+
+    @property
+    def needs_hold(self) -> bool:
+        return bool(self.batch) or self._spreading.is_due
 
     def plan_batch(
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
@@ -53,6 +60,12 @@ class Moves:
         sample_seconds = self._context.config.speed_sample_seconds
         if group.checkpoints.last_error:  # The ranks would wait for each attempt that fails.
             self.batch = []
+            self._spreading.postpone_move()
+            return
+        if group.is_running and group.extra_agent_names:
+            # No rank moves by speed meanwhile, because a second rank would mark a machine as slow.
+            keys = [info.process_id for info in self._list_spares(now, record, group, draining)]
+            self._spreading.observe_spares(now, len(group.extra_agent_names), keys)
             return
         if self.batch or not group.is_running or now - self._check_time < sample_seconds:
             return
@@ -62,7 +75,9 @@ class Moves:
         if self.speeds.moves:
             speeds = self._mark_failed_targets(record, group.step)
             self.speeds = evaluate_moves(speeds, measured, group.step)
-        targets = self._list_targets(now, record, group, draining)
+        busy_machines = list_busy_machines(self._context, record)
+        spares = self._list_spares(now, record, group, draining)
+        targets = [info for info in spares if info.machine not in busy_machines]
         batch, gain = plan_moves(self.speeds, measured, targets, group.step)
         self._lost_seconds = self._lost_seconds + gain * sample_seconds if batch else 0.0
         if (
@@ -105,11 +120,10 @@ class Moves:
         election_seconds = self._context.config.retry_seconds
         return commit_seconds + election_seconds + transfer_seconds + self._history.recovery_seconds
 
-    def _list_targets(
+    def _list_spares(
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
     ) -> list[NodeInfo]:
         excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
-        busy_machines = list_busy_machines(self._context, record)
         failure_counts = count_failures(record.diagnostics.failure_log.entries)
         return [
             report.info
@@ -118,7 +132,7 @@ class Moves:
             and report.worker_is_ready
             and report.job_id == record.job_id
             and not find_refusal(report, group.requirements)
-            and report.info.machine not in busy_machines
+            and not is_extra_agent(report.info.name)
             and failure_counts[report.info.machine] < 2
             and not report.info.is_in_local_cluster
         ]

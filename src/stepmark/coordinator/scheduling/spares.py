@@ -7,6 +7,7 @@ from stepmark.coordinator.checkpoint.retention import count_stored_bytes
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.scheduling.speeds import estimate_slowness
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.tolerance import get_default_data_count
 
@@ -35,12 +36,12 @@ def get_slowness(record: ControlRecord, machine: str) -> float:
 def list_spares(
     context: CoordinatorContext, record: ControlRecord, excluded: Collection[int]
 ) -> list[int]:
-    """Return the process ids of the agents that are not excluded, the fastest first."""
+    """Return the process ids of the regular agents that are not excluded, the fastest first."""
     busy = list_busy_machines(context, record)
     order = {
         process_id: (report.info.machine in busy, get_slowness(record, report.info.machine))
         for process_id, report in context.registry.agents.items()
-        if process_id not in excluded
+        if process_id not in excluded and not is_extra_agent(report.info.name)
     }
     return sorted(order, key=order.__getitem__)
 

@@ -27,7 +27,13 @@ class DiagnosticsWriter:
         self, inputs: WriteInputs, record: ControlRecord, changes: IndexChanges
     ) -> DiagnosticsSection:
         if changes.added_snapshot and inputs.group:
-            record = record.replace_diagnostics(speeds=self._moves.get_speeds(inputs.group))
+            rank_peaks = self._context.registry.rank_peaks
+            record = record.replace_diagnostics(
+                speeds=self._moves.get_speeds(inputs.group),
+                rank_peak_megabytes=rank_peaks.list_peak_megabytes(
+                    inputs.committed, needs_part_size=True
+                ),
+            )
         if (resolution := changes.set_resolution) and resolution.follows_failure:
             record = record.replace_diagnostics(
                 failure_count=record.diagnostics.failure_count + 1,

@@ -1,0 +1,182 @@
+"""Without spares, the remaining machines run more ranks. The cluster checks every promise."""
+
+import pytest
+
+from stepmark.coordinator.scheduling.packing import LAUNCH_JOIN_TIMEOUTS
+from stepmark.protocol.control import Command
+from tests.simulation.cluster import FAILURE_TIMEOUT, StepError
+from tests.simulation.notice_faults import send_notice
+from tests.simulation.packing_model import RANK_BYTES, PackingModel
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    find_agent,
+    has_full_redundancy,
+    start_cluster,
+    stop_and_shut_down,
+)
+
+
+def start_packing_cluster(**settings):
+    cluster = start_cluster(**{"workers": 4, "step_count": 150, **settings})
+    model = PackingModel(cluster)
+    cluster.run_until_step(8)
+    return cluster, model
+
+
+def run_further_steps(cluster):
+    cluster.run_until_step(cluster.get_committed_step() + 8)
+
+
+def destroy_agents(cluster, count):
+    for host in cluster.list_hosts("agent")[-count:]:
+        cluster.destroy_host(host)
+
+
+def test_job_goes_down_to_half_of_its_machines_and_spreads_out_again():
+    cluster, model = start_packing_cluster(workers=16)
+    for lost_count, extra_count in ((3, 3), (5, 8)):
+        destroy_agents(cluster, lost_count)
+        run_further_steps(cluster)
+        assert len(model.extra_hosts) == extra_count
+    cluster.add_hosts([("agent",)] * 3)
+    cluster.run_until(lambda: len(model.extra_hosts) == 5)
+    for _ in range(5):
+        cluster.add_hosts([("agent",)])
+        cluster.run_for(FAILURE_TIMEOUT)
+    cluster.run_until(lambda: not model.extra_hosts)
+    assert not cluster.checker.newest.outcome
+    cluster.run_to_end()
+    assert len(cluster.list_events("drain")) == 2
+
+
+def test_job_waits_and_names_the_memory_if_no_machine_has_enough():
+    cluster, model = start_packing_cluster()
+    small, large, *others = cluster.list_hosts("agent")
+    model.memory_bytes = {host.name: 2 * RANK_BYTES - 1 for host in (small, *others)}
+    cluster.run_for(FAILURE_TIMEOUT)
+    destroy_agents(cluster, 1)
+    run_further_steps(cluster)
+    assert list(model.extra_hosts) == [large]
+    destroy_agents(cluster, 1)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    status = cluster.find_leader().get_status()
+    assert status.state == "waiting" and "memory for 1 rank of up to 1.00 GB" in status.message
+    cluster.add_hosts([("agent",)])
+    cluster.run_to_end()
+
+
+def test_new_leader_fits_uneven_ranks_that_it_has_never_seen():
+    cluster = start_cluster(workers=4, step_count=150)
+    model = PackingModel(
+        cluster, {0: RANK_BYTES, 1: 2 * RANK_BYTES, 2: RANK_BYTES, 3: 2 * RANK_BYTES}
+    )
+    small_rank_host, large_rank_host, *_ = cluster.list_hosts("agent")
+    model.default_memory_bytes = int(3.5 * RANK_BYTES)
+    run_further_steps(cluster)
+    destroy_agents(cluster, 2)
+    for node in cluster.list_nodes("coordinator"):
+        cluster.crash_node(node)
+    cluster.start(*cluster.hosts)
+    run_further_steps(cluster)
+    assert find_agent(cluster, 3).host.parent is small_rank_host
+    assert find_agent(cluster, 2).host.parent is large_rank_host
+
+
+def test_machines_that_share_a_host_share_its_memory():
+    cluster, model = start_packing_cluster()
+    model.shared_bytes = 10 * RANK_BYTES
+    model.memory_bytes = {host.name: 100 * RANK_BYTES for host in cluster.hosts}
+    destroy_agents(cluster, 1)
+    run_further_steps(cluster)
+    model.shared_bytes = int(3.9 * RANK_BYTES)
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.destroy_host(next(iter(model.extra_hosts)))
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert "memory for 1 rank" in cluster.find_leader().get_status().message
+    assert not model.extra_hosts
+
+
+def test_resume_on_fewer_machines_packs_once_no_more_machines_join():
+    cluster, model = start_packing_cluster()
+    run_further_steps(cluster)
+    stop_and_shut_down(cluster)
+    destroy_agents(cluster, 2)
+    cluster.relaunch_job()
+    cluster.run_for((LAUNCH_JOIN_TIMEOUTS - 2) * FAILURE_TIMEOUT)
+    assert not model.extra_hosts
+    cluster.run_to_end()
+    assert len(cluster.list_events("extra_agent")) == 2
+
+
+def test_rank_of_a_quarantined_machine_is_packed():
+    cluster, model = start_packing_cluster()
+    bad_host = cluster.list_hosts("agent")[1]
+    cluster.step_errors.append(StepError("exit", lambda host, *_: host.name == bad_host.name))
+    run_further_steps(cluster)
+    assert len(model.extra_hosts) == 1 and bad_host not in model.extra_hosts
+    assert bad_host.name in cluster.find_leader().get_status().quarantined
+
+
+def test_machines_with_no_pack_ranks_start_no_agent():
+    cluster, model = start_packing_cluster()
+    model.may_pack = False
+    cluster.run_for(FAILURE_TIMEOUT)
+    destroy_agents(cluster, 1)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader().get_status().message.endswith("there is no spare")
+
+
+def test_another_machine_replaces_a_launcher_that_starts_no_agent():
+    cluster, model = start_packing_cluster()
+    model.ignoring_machines = {host.name for host in cluster.list_hosts("agent")[:2]}
+    destroy_agents(cluster, 1)
+    cluster.run_to_end()
+
+
+def test_agent_that_its_launcher_restarts_is_not_replaced():
+    cluster, _ = start_packing_cluster(colocated=True, storage_nodes=4)
+    cluster.crash_node(cluster.hosts[3].processes["agent"])
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.start(cluster.hosts[3])
+    run_further_steps(cluster)
+    assert not cluster.list_events("extra_agent")
+
+
+@pytest.mark.parametrize("role", ["agent", "coordinator"])
+def test_extra_agent_is_kept_through_a_crash(role):
+    cluster, model = start_packing_cluster()
+    destroy_agents(cluster, 1)
+    run_further_steps(cluster)
+    (extra,) = model.extra_hosts.values()
+    cluster.crash_node(extra.processes["agent"] if role == "agent" else cluster.find_leader())
+    run_further_steps(cluster)
+    assert list(model.extra_hosts.values()) == [extra]
+
+
+@pytest.mark.parametrize("setup_seconds", [0.0, 40.0])
+def test_job_goes_on_after_a_notice_to_more_machines_than_it_has_spares(setup_seconds):
+    cluster, model = start_packing_cluster(
+        workers=10,
+        spares=2,
+        storage_nodes=12,
+        coordinators=3,
+        colocated=True,
+        step_count=40,
+        setup_seconds=setup_seconds,
+    )
+    for index in (0, 3, 4, 5, 6):
+        send_notice(cluster, cluster.hosts[index])
+    cluster.run_until(lambda: len(cluster.hosts) == 7)
+    assert has_full_redundancy(cluster) and len(model.extra_hosts) == 3
+    cluster.run_to_end()
+    assert len(cluster.list_events("running")) == 2 and not cluster.list_events("failure")
+
+
+def test_sigterm_to_all_machines_starts_no_agent():
+    cluster, _ = start_packing_cluster(workers=6, storage_nodes=6, colocated=True)
+    for host in cluster.hosts:
+        cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+        cluster.run_for(0.04)
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert cluster.checker.newest.outcome.state == "stopped"
+    assert not cluster.list_events("extra_agent")
