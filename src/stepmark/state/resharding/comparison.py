@@ -148,7 +148,6 @@ def compare_arrays(first: OldSnapshot, second: OldSnapshot, pairs: list[ArrayPai
 
 
 def create_difference_error(path: str, first: OldSnapshot, second: OldSnapshot) -> MismatchError:
-    key = path.partition("<")[0]
     remedy = (
         "write a function for the key that holds it: worker.steps(..., reshard={KEY: function})"
     )
@@ -157,7 +156,7 @@ def create_difference_error(path: str, first: OldSnapshot, second: OldSnapshot) 
         variable = f"state/{owner}{ATTRIBUTES}/{name.partition('/')[0].partition('[')[0]}"
         remedy = (
             f'if a new process may start it afresh, add "{variable}" to process_local; otherwise '
-            f"write a function for it: worker.steps(..., reshard={{{key!r}: function}})"
+            "keep it under a key of its own, with a function in worker.steps(..., reshard=...)"
         )
     return MismatchError(
         f"state key {path!r} differs between the old ranks {first.rank} and {second.rank}, so it "

@@ -1,6 +1,7 @@
 """The values that the job's `reshard` functions compute, in place of those of a snapshot."""
 
 from collections.abc import Collection
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -42,8 +43,8 @@ def remove_values(
         origins[key] = {structure.origins[i] for i in indexes & structure.origins.keys()}
     for key, (container, position) in entries.items():
         if (index := get_node_index(container.items[position])) in structure.origins:
+            _remove_loaded_attributes(structure, index)
             nodes[index] = Composite("reference", [], [], key)
-            structure.attributes = [t for t in structure.attributes if t.owner != index]
         else:
             container.items[position], created_keys[index] = None, key
     _remove_attributes(structure, process_local)
@@ -63,8 +64,24 @@ def _remove_attributes(structure: Structure, names: Collection[str]) -> None:
         node: Any = structure.nodes[table.values[0]]
         prefix = f"state/{structure.origins.get(table.owner, '')}{ATTRIBUTES}"
         is_kept = [path not in names for path, _ in list_children(structure.nodes, node, prefix)]
-        node.keys = [key for key, keeps in zip(node.keys, is_kept, strict=True) if keeps]
-        node.items = [item for item, keeps in zip(node.items, is_kept, strict=True) if keeps]
+        _select_entries(node, is_kept)
+
+
+def _remove_loaded_attributes(structure: Structure, owner_index: int) -> None:
+    """A module's or an optimizer's attributes stay, unless they hold its own tensors."""
+    nodes: list[Any] = structure.nodes
+    if nodes[owner_index].kind not in ("module", "optimizer"):
+        structure.attributes = [t for t in structure.attributes if t.owner != owner_index]
+        return
+    indexes = list_descendants(structure, [(owner_index,)], follows_tables=False)
+    tensor_indexes = {index for index in indexes if type(nodes[index]) is Array}
+    for node in (nodes[t.values[0]] for t in structure.attributes if t.owner == owner_index):
+        descendants = (list_descendants(structure, [item]) for item in node.items)
+        _select_entries(node, list(map(tensor_indexes.isdisjoint, descendants)))
+
+
+def _select_entries(node: Composite, is_kept: list[bool]) -> None:
+    node.keys, node.items = list(compress(node.keys, is_kept)), list(compress(node.items, is_kept))
 
 
 def _remove_nodes(structure: Structure, indexes: set[int]) -> None:

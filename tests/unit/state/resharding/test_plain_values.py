@@ -193,6 +193,17 @@ def test_changed_program_does_not_compare_the_initial_values_of_resharded_keys()
     assert states == [{"offset": -4, "owners": [1] * 4}] * 3
 
 
+@pytest.mark.xfail(strict=True, reason="Limit: a function gets and returns only the state_dict")
+def test_function_for_an_object_keeps_the_attributes_outside_its_state_dict():
+    def create_state(*_):
+        return {"accumulator": Accumulator()}
+
+    parts = save_ranks(2, create_state, lambda s, *_: setattr(s["accumulator"], "phase", 2))
+    functions = {"accumulator": lambda old: old[0]}
+    for state in resize_ranks(parts, 3, create_state, create_functions=lambda *_: functions):
+        assert vars(state["accumulator"]) == {"total": 0, "phase": 2}
+
+
 def test_key_path_inside_an_object_is_refused():
     def create_state(*_):
         return {"accumulator": Accumulator()}

@@ -123,13 +123,18 @@ def test_buffers_that_ddp_does_not_broadcast_need_a_function():
     def create_state(*_):
         return create_ddp_state(forward_sync_buffers=False)
 
-    parts = save_ranks(2, create_state, run_steps_with_statistics)
+    def run_steps_with_phase(state, *arguments):
+        run_steps_with_statistics(state, *arguments)
+        state["model"].module.phase = "main"
+
+    parts = save_ranks(2, create_state, run_steps_with_phase)
     with pytest.raises(MismatchError, match=r"'model/module\.1\.running_mean' differs"):
         resize_ranks(parts, 3, create_state)
 
     def check_rank(state, *_):
         check_training_state(state)
         assert state["model"].module[1].running_mean.tolist() == [2] * 7
+        assert state["model"].module.phase == "main"
 
     functions = {"model": lambda old: old[1]}
     resize_ranks(
@@ -159,6 +164,43 @@ def test_plain_model_needs_a_declaration_that_also_covers_its_optimizer():
     resize_ranks(
         parts, 3, create_state, replicated_keys=["model"], read_result=check_training_state
     )
+
+
+def test_module_and_optimizer_of_each_rank_are_repartitioned():
+    def create_state(_, world_size):
+        return create_training_state(nn.Embedding(12 // world_size, 2))
+
+    def run_step(state, rank, world_size):
+        weight = state["model"].weight
+        weight.data.zero_()
+        weight.grad = torch.arange(24.0).reshape(12, 2).chunk(world_size)[rank] - 11.5
+        state["optimizer"].step()
+        state["scheduler"].step()
+
+    def create_functions(rank, world_size):
+        def select_rows(tensors):
+            return torch.cat(list(tensors)).chunk(world_size)[rank]
+
+        def merge_moments(old):
+            state_dict = old[0]
+            for name in ("exp_avg", "exp_avg_sq"):
+                state_dict["state"][0][name] = select_rows(part["state"][0][name] for part in old)
+            return state_dict
+
+        return {
+            "model": lambda old: {"weight": select_rows(part["weight"] for part in old)},
+            "optimizer": merge_moments,
+        }
+
+    parts = save_ranks(4, create_state, run_step)
+    options = {"replicated_keys": ["scheduler"], "create_functions": create_functions}
+    for rank, state in enumerate(resize_ranks(parts, 3, create_state, **options)):
+        run_step(expected := create_state(rank, 3), rank, 3)
+        assert state["scheduler"].optimizer is state["optimizer"]
+        assert state["scheduler"].state_dict() == expected["scheduler"].state_dict()
+        assert torch.equal(state["model"].weight, expected["model"].weight)
+        moments = (each["optimizer"].state_dict()["state"] for each in (state, expected))
+        torch.testing.assert_close(*moments, rtol=0, atol=0)
 
 
 def test_zero_needs_a_function_that_merges_its_partitions():

@@ -1,0 +1,67 @@
+# Resharding the state
+
+A checkpoint has one snapshot for each rank. A job that resumes with another worker count needs a state for each new rank,
+and no rank may read or hold the whole sharded state. The only workaround was `load_state(merge=True)` in every rank of a new
+job, which holds the whole state in each of them and loses the input position.
+
+## Where the new state is built
+
+| Option | Result |
+|---|---|
+| A command converts the checkpoint before the launch | Rejected. Only the job knows its new mesh, and the job's functions need its code. It also writes the whole state once more. |
+| Each rank calls `load_state_dict` with merged values | Rejected. It loses what the snapshot holds outside `state_dict`: aliases, gradients, changed attributes and FSDP2's views of its padded shards. |
+| Each rank assembles a snapshot, and the ordinary restore applies it | Chosen. Every rule and refusal of a resume applies unchanged, and there is no second restore to keep exact. It costs one temporary copy of the rank's state. |
+
+Every new rank starts from the structure of old rank 0, and no node changes its index. A value that a function computes is
+removed from it. If that value is an initial object, its node becomes a reference, so a scheduler still finds its optimizer.
+
+## What may be copied
+
+Copying whatever is equal on all ranks needs no declaration, and is wrong: four ranks that have each counted 240 records
+would become three that have counted 720 in all. So a value is copied only if PyTorch keeps it replicated, or if the job lists it.
+
+The first plan compared digests. Checkpoints hold no digest for each key, so every old rank's bytes would have been read and hashed.
+The ranks now compare byte ranges with those of old rank 0. That reads nothing where the checkpoint stores the bytes once, as for
+a DDP model, and it cannot collide. Each new rank checks its share of the old ranks, and one `all_gather` gives all the same verdict.
+
+A comparison of everything in a DDP model would refuse every model with batch normalization: each rank updates its running
+statistics after the broadcast that begins the forward pass. The next broadcast overwrites them with rank 0's, so those are taken.
+
+## The job's functions
+
+| Option | Result |
+|---|---|
+| One function that gets all old states | Rejected. The keys that it covers are unknown until it has run, so a forgotten key keeps its initial value. |
+| A function for each old rank that returns the pieces for each new rank | Rejected. It reads each old value once, but needs an all-to-all exchange of arbitrary objects and a second function to merge them. |
+| A function for each key, with a lazy sequence of the old values | Chosen. `sum` is a complete function. A loop holds one old value at a time, and `read_rows` reads a range of an array. |
+
+A table that is partitioned by hash is therefore read whole by every new rank, one old rank at a time. That is the price of the small API.
+
+At first a function for a module replaced all of it, and silently reset the attributes that steps had changed. Those are now compared and
+copied like a DDP model's, unless they hold its own tensors. For any other object, nothing tells an attribute from its copy in the `state_dict`.
+
+The result passes through the snapshot's encoder and builder. A recursive assignment would have repeated their rules for arrays,
+generators, sets and instances.
+
+## Shards
+
+PyTorch's placements divide `arange(length)` of each dimension, which gives each shard's runs of indexes. The intersections of old
+and new runs are the byte ranges. The merge of `load_state` and the DCP export use the same code.
+
+That was wrong for FSDP2 over tensor parallelism. `_StridedShard` and then `Shard`, in the order of the mesh, agree with FSDP2 only for
+even shards. With 7 rows on a 3 × 2 mesh they give the last row to rank 4, while FSDP2 keeps it on rank 5. The merge of 0.4.0 failed there with a
+`RuntimeError`. The later split is now applied first, and every shard's shape is checked against its placements.
+
+Adam's moments do not exist when the job calls `worker.steps`, so nothing shows their new placements. Keeping the old placements on
+the new mesh fails when a mesh gains a dimension or a split factor changes. They follow their parameter instead.
+
+## Global generators
+
+Copying rank 0's would give every rank the same dropout masks, and keeping the new process's would repeat the first steps' masks. So a generator
+that differed is seeded from the digests of all old ones, the new worker count and the rank. PyTorch uses 32 bits of a seed, so
+independent seeds would collide in about one of 8,600 resizes to 1,000 ranks (computed). The seeds are consecutive instead.
+
+## The DCP export
+
+`dcp.save` of the merged state is three lines, and holds the whole state in one process. The export writes each rank's shards as
+DCP chunks instead, so it holds one rank at a time. That uses DCP's private `_StorageInfo`, which is part of every `.metadata` file.
