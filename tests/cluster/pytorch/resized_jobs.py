@@ -4,6 +4,7 @@ As a script, it is one of 2 ranks of plain PyTorch that load a DCP directory and
 """
 
 import sys
+from collections import Counter
 
 import torch
 import torch.distributed as dist
@@ -50,6 +51,14 @@ def run_step(state, step, rank=0, world_size=1):
     state["scheduler"].step()
 
 
+def train_reference(step_count):
+    """Run the steps in one process of plain PyTorch."""
+    state = create_training_state()
+    for step in range(step_count):
+        run_step(state, step)
+    return state
+
+
 def get_dcp_state(state):
     model_state, optimizer_state = get_state_dict(state["model"], state["optimizer"])
     return {"model": model_state, "optimizer": optimizer_state}
@@ -77,14 +86,30 @@ def continue_from_dcp(worker):
 
 
 def train(worker):
+    """It finishes after every third step. Release 0.4.0 has run it with the argument `fixed`."""
     from stepmark.integrations.torch import init_process_group
 
     init_process_group(worker)
+    rank, world_size = worker.rank, worker.world_size
     state = create_training_state(fully_shard)
     state["ddp"] = create_training_state(DistributedDataParallel)
-    for step in worker.steps(state, range(3)):
+    state["token_counts"] = token_counts = Counter()
+    state["record_count"] = 0
+
+    def select_token_counts(old):
+        return {t: count for part in old for t, count in part.items() if t % world_size == rank}
+
+    reshard = {
+        "token_counts": select_token_counts,
+        "record_count": lambda old: sum(old) * (rank == 0),
+    }
+    for step in worker.steps(state, range(9), **{} if worker.args else {"reshard": reshard}):
         for training_state in (state, state["ddp"]):
-            run_step(training_state, step, worker.rank, worker.world_size)
+            run_step(training_state, step, rank, world_size)
+        token_counts.update(t for t in get_tokens(step).tolist() if t % world_size == rank)
+        state["record_count"] += GLOBAL_BATCH_SIZE // world_size
+        if step % 3 == 2:
+            worker.finish()
 
 
 if __name__ == "__main__":

@@ -17,13 +17,6 @@ def assert_equal(actual, expected):
     torch.testing.assert_close(actual, expected, rtol=0, atol=0)
 
 
-def train_reference(step_count):
-    state = jobs.create_training_state()
-    for step in range(step_count):
-        jobs.run_step(state, step)
-    return state
-
-
 def test_plain_pytorch_and_another_job_continue_from_an_export(create_cluster, tmp_path):
     source = create_cluster("source").run(f"{jobs.__file__}:train", workers=3, storage_nodes=3)
     export, copy = tmp_path / "export", tmp_path / "copy"
@@ -33,7 +26,7 @@ def test_plain_pytorch_and_another_job_continue_from_an_export(create_cluster, t
     suffixes = sorted(path.suffix or path.name for path in export.iterdir())
     assert suffixes == [".distcp"] * 3 + [".metadata", ".txt"]
 
-    expected = jobs.get_dcp_state(train_reference(3))
+    expected = jobs.get_dcp_state(jobs.train_reference(3))
     loaded = jobs.get_dcp_state(jobs.create_training_state())
     loaded["ddp"] = jobs.get_dcp_state(jobs.create_training_state())
     jobs.dcp.load(loaded, checkpoint_id=export, no_dist=True)
@@ -53,7 +46,7 @@ def test_plain_pytorch_and_another_job_continue_from_an_export(create_cluster, t
 
     target = f"{jobs.__file__}:continue_from_dcp"
     continued = create_cluster("continued").run(target, copy, workers=4, storage_nodes=3)
-    state, reference = stepmark.load_state(continued.run_dir, merge=True), train_reference(6)
+    state, reference = stepmark.load_state(continued.run_dir, merge=True), jobs.train_reference(6)
     assert_equal(state["model"], reference["model"].state_dict())
     assert_equal(state["optimizer"]["state"], reference["optimizer"].state_dict()["state"])
 
