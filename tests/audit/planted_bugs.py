@@ -248,7 +248,7 @@ BUGS = {
     ),
     "mix_position_not_restored": PlantedBug(
         "data/order/mixing.py",
-        "offset=int(counts[context.rank])",
+        "offset=int(counts[index, context.rank])",
         "offset=0",
         "exactly_once",
         create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, composition="mixed"),

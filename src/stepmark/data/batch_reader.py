@@ -10,6 +10,7 @@ import msgspec
 from stepmark.data.batch import Batch
 from stepmark.data.cursor import Cursor
 from stepmark.data.generator_setters import observe_torch_setters
+from stepmark.data.global_batches.streams import create_global_stream
 from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draws
 from stepmark.data.order.streams import (
     Chunk,
@@ -37,6 +38,11 @@ class Schedule(msgspec.Struct, frozen=True):
     max_steps: int | None
     transform: Transform | None
     transform_seed: int
+
+    def create_stream(self, cursor: Cursor, cancelled: threading.Event) -> RecordStream:
+        if self.settings.fixed_stream_count:
+            return create_global_stream(self.source, cursor.position, cursor.stream, cancelled)
+        return self.source.create_stream(cursor.position, cursor.stream, cancelled)
 
     def transform_chunk(self, chunk: Chunk, cancelled: threading.Event) -> Chunk:
         if (transform := self.transform) is None:
@@ -140,7 +146,7 @@ class BatchReader:
         cursor, cancelled = self.get_cursor(), threading.Event()
         # This is the job's own thread, so no step runs at the same time.
         with self._create_monitor(self._watched_names, cursor.step, lambda _: True):
-            stream = self._schedule.source.create_stream(cursor.position, cursor.stream, cancelled)
+            stream = self._schedule.create_stream(cursor, cancelled)
         return stream, cancelled
 
     def _start_prefetcher(self, stream: RecordStream, cancelled: threading.Event) -> None:

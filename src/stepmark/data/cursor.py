@@ -27,7 +27,8 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
         epoch: That of the rank's next record.
         order: The RecordSource.order_digest to which `position` and `stream` refer.
         skip_steps: The Loader's argument. `position` includes these steps.
-        stream: The result of RecordStream.get_cursor.
+        stream: The result of RecordStream.get_cursor. With a global batch, it is None or a list
+            with an item for each of the rank's streams.
         is_synchronous: User code draws from a global generator, so it must run between steps.
         window_blocks: The window size of each dataset, which changed records may no longer imply.
     """
@@ -59,7 +60,8 @@ def decode_cursor(
         saved_step: Any = step if saved is None else saved[0] if isinstance(saved, list) else saved
         previous = {**fingerprint, **settings.context.saved_fingerprint}
         changed = {name for name in fingerprint if fingerprint[name] != previous[name]}
-        batch_size, skip_steps = int(previous["batch_size"]), int(previous["skip_steps"])
+        batch_size = int(previous.get("batch_size", settings.batch_size))
+        skip_steps = int(previous["skip_steps"])
         position = source.advance_position(Position(), step + skip_steps, batch_size)
         if "dataset" in changed:  # The length of its epochs is unknown.
             position = Position(0, (step + skip_steps) * batch_size)
@@ -110,18 +112,19 @@ def _restart_epoch(cursor: Cursor, settings: ReadSettings) -> Cursor:
     context = settings.context
     # The ranks of a PackedDataset may be in different epochs.
     epoch = min(map(int, context.all_gather(b"%d" % cursor.epoch)))
+    stream_count = int(context.saved_fingerprint.get("stream_count", context.world_size))
     consequence = (
         f"starts epoch {epoch} again with the new input, which skips no record and repeats the up "
-        f"to {cursor.position.offset * context.world_size} that this epoch has applied"
+        f"to {cursor.position.offset * stream_count} that this epoch has applied"
     )
     if ORDER_CHANGE not in context.accepted_changes:
         change = "may have changed" if cursor.order is None else "has changed"
         raise MismatchError(
             f"the record order {change} within epoch {epoch}, so continuing at step {cursor.step} "
             "would skip some records and repeat others, also in unchanged shards. The order "
-            "depends on the shards' sizes and blocks, a mix's weights, seed, shuffle and "
-            f"shuffle_blocks. Undo the change, or add --allow-change {ORDER_CHANGE}: it "
-            f"{consequence}."
+            "depends on the shards' sizes and blocks, a mix's weights, seed, shuffle, "
+            "shuffle_blocks and stream_count. Undo the change, or add --allow-change "
+            f"{ORDER_CHANGE}: it {consequence}."
         )
     if context.rank == 0:
         logger.warning("--allow-change %s %s", ORDER_CHANGE, consequence)

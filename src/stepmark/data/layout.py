@@ -7,7 +7,7 @@ of blocks that are in memory together, and the unit of record shuffling.
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from msgspec import Struct
@@ -41,6 +41,17 @@ class Segment(Struct, frozen=True):
 RecordReader = Callable[[IntArray, list[Segment]], Any]
 
 
+class WindowLoader(Protocol):
+    """Reads a file dataset for a caller that holds the windows itself. It serves one thread."""
+
+    def load_window(self, blocks: IntArray) -> Any: ...
+
+    def take_records(self, window: Any, offsets: IntArray, ids: IntArray) -> Any:
+        """Return a list or an array."""
+
+    def join_records(self, parts: list[Any]) -> Any: ...
+
+
 @dataclass(frozen=True)
 class DatasetLayout:
     """An opened dataset.
@@ -49,6 +60,7 @@ class DatasetLayout:
         block_starts: The first record id of each block, followed by the record count.
         block_bytes: The approximate size of a full block in memory.
         create_reader: Takes an event that cancels pending reads. A reader serves one thread.
+        create_loader: Like create_reader. None for a user's dataset.
         read_ahead_records: Smaller batches are read together, to share the cost of a call.
             It is 0 unless the records are lists.
         sequential_runs: The first block of each run that is read from its start, followed
@@ -64,6 +76,7 @@ class DatasetLayout:
     block_starts: IntArray
     block_bytes: int
     create_reader: Callable[[threading.Event], RecordReader]
+    create_loader: Callable[[threading.Event], WindowLoader] | None = None
     read_ahead_records: int = 0
     sequential_runs: IntArray | None = None
     interleaves_runs: bool = False
@@ -79,6 +92,11 @@ class DatasetLayout:
     @property
     def record_count(self) -> int:
         return int(self.block_starts[-1])
+
+    @property
+    def record_bytes(self) -> int:
+        """The approximate mean size of a record in memory."""
+        return max(1, self.block_bytes * self.block_count // self.record_count)
 
     def choose_window_blocks(self) -> int:
         """Return the number of blocks per window that fits the memory limits."""
@@ -96,6 +114,12 @@ def compute_starts(sizes: NDArray[Any] | list[int]) -> IntArray:
     starts = np.zeros(len(sizes) + 1, np.int64)
     starts[1:] = sizes
     return np.cumsum(starts, out=starts)
+
+
+def concatenate_ranges(starts: IntArray, sizes: IntArray) -> IntArray:
+    values = np.repeat(starts + sizes - sizes.cumsum(), sizes)
+    values += np.arange(len(values))
+    return values
 
 
 def group_offsets(

@@ -10,6 +10,7 @@ import msgspec
 from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.batch_reader import BatchReader, Schedule
+from stepmark.data.batch_size import BatchSize
 from stepmark.data.compositions import (
     AnyDataset,
     MixedDataset,
@@ -20,7 +21,12 @@ from stepmark.data.compositions import (
 from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor, restore_windows
 from stepmark.data.generated import check_versions
 from stepmark.data.opening import check_packing_options, has_user_code, open_source
-from stepmark.data.order.streams import Position, ReadSettings, RecordSource
+from stepmark.data.order.streams import (
+    DEFAULT_MAX_WINDOW_BYTES,
+    Position,
+    ReadSettings,
+    RecordSource,
+)
 from stepmark.data.prefetch import DEFAULT_DEPTH
 from stepmark.data.rules import get_rules_version
 from stepmark.data.shares import compare_listings, compare_shares
@@ -42,21 +48,28 @@ class Loader:
     """Gives each record to exactly one rank in each epoch, with no padding and no dropping.
 
     Args:
-        batch_size: Records per rank and step.
+        batch_size: Records per rank and step. The job then keeps its number of workers.
+        global_batch_size: Records per step of all ranks together, instead of `batch_size`. The
+            ranks' batches, concatenated, are the same with any number of workers that divides
+            `stream_count`.
+        stream_count: A divisor of `global_batch_size`. By default every divisor up to 1,024 divides
+            it, and a resume keeps the job's.
         seed: Keys the shuffle and the transform's generator.
         epochs: Passes over the dataset. None repeats it until `max_steps` or worker.finish().
         prefetch: Batches that a background thread keeps ready; 0 reads in the calling thread. By
             default, only the built-in datasets are read ahead. A positive number also moves
             `transform`, `tokenize` and your own dataset to that thread, so they must share no
             mutable object with the steps or with another loader.
-        shuffle: If False, each rank reads one consecutive range of ids.
+        shuffle: If False, each rank or stream reads ascending ids, from its own ranges.
         transform: Called as transform(record, rng), where `rng` is keyed by (seed, epoch, record
             id). `Batch.records` is then the list of its results.
         skip_steps: Steps of the data order to omit at the start. `Batch.step` still starts at 0.
-            These are another job's first steps only if it had the same number of workers.
+            With `batch_size`, these are another job's first steps only if it had as many workers.
         max_steps: An upper limit on the step count.
         shuffle_blocks: Blocks whose records are mixed in memory. The default is 4 to 64, chosen
-            to fit in 32 MiB.
+            to fit in 32 MiB. With `global_batch_size`, it counts the blocks of all ranks.
+        max_window_bytes: The memory in which a rank holds blocks, for all streams and datasets.
+            Blocks that do not fit are read several times. It does not affect the order.
         skip_malformed: Omits a record with invalid JSON or UTF-8 from its batch and logs it,
             instead of raising DataError. No other batch changes, so a resume may turn it on.
     """
@@ -64,7 +77,7 @@ class Loader:
     def __init__(
         self,
         dataset: AnyDataset,
-        batch_size: int,
+        batch_size: int | None = None,
         seed: int = 0,
         epochs: int | None = 1,
         prefetch: int | None = None,
@@ -74,13 +87,17 @@ class Loader:
         max_steps: int | None = None,
         shuffle_blocks: int | None = None,
         *,
+        global_batch_size: int | None = None,
+        stream_count: int | None = None,
+        max_window_bytes: int = DEFAULT_MAX_WINDOW_BYTES,
         skip_malformed: bool = False,
     ) -> None:
         check_dataset(dataset)
         if transform is not None and not callable(transform):
             raise UsageError(f"transform must be a function of (record, rng), got {transform!r}")
         self._dataset = dataset
-        self._batch_size = check_integer("batch_size", batch_size, 1)
+        self._batch_size = BatchSize(batch_size, global_batch_size, stream_count)
+        self._max_window_bytes = check_integer("max_window_bytes", max_window_bytes, 1)
         self._seed = check_integer("seed", seed, -(2**63), 2**128 - 1)
         self._epochs = None if epochs is None else check_integer("epochs", epochs, 1)
         self._prefetch = (
@@ -200,7 +217,7 @@ class Loader:
         return {
             "dataset": schedule.source.fingerprint,
             "seed": str(self._seed),
-            "batch_size": str(self._batch_size),
+            **self._batch_size.describe_settings(schedule.settings),
             "shuffle": str(self._shuffle),
             "shuffle_blocks": str(self._shuffle_blocks),
             "skip_steps": str(self._skip_steps),
@@ -209,15 +226,18 @@ class Loader:
 
     def _create_schedule(self, context: InputContext) -> Schedule:
         seed = self._seed if self._shuffle else None
+        batch_size, stream_count = self._batch_size.divide_batch(context)
         settings = ReadSettings(
             context,
-            self._batch_size,
+            batch_size,
             seed,
             self._shuffle_blocks,
             self._epochs,
             self._skip_malformed,
             self._transform is not None or isinstance(self._dataset, MixedDataset | PackedDataset),
             DEFAULT_DEPTH if self._prefetch is None and get_rules_version() < 3 else self._prefetch,
+            stream_count,
+            max_window_bytes=self._max_window_bytes,
         )
         source = open_source(self._dataset, settings)
         # A cursor includes the skipped steps, in the batches and epochs of their time.

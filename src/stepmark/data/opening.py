@@ -74,7 +74,7 @@ def _open_mix(mix: MixedDataset, settings: ReadSettings) -> MixedSource:
         if settings.context.sampler_version > 1 and settings.seed is not None:
             seeds = [derive_key("dataset", settings.seed, index) for index in range(len(seeds))]
     sources = [
-        open_source(dataset, replace(settings, seed=seed))
-        for dataset, seed in zip(mix.datasets, seeds, strict=True)
+        open_source(dataset, replace(settings, seed=seed, share=settings.share * share))
+        for dataset, seed, share in zip(mix.datasets, seeds, mix.shares, strict=True)
     ]
     return MixedSource(sources, mix.shares, settings)

@@ -28,7 +28,7 @@ def compare_shares(context: InputContext, dataset: AnyDataset, settings: dict[st
     """Raise an error on every rank unless all have the same `settings`. This is a collective."""
     all_settings = gather_results(context, lambda: settings, dict[str, str])
     for name in settings:
-        values = [other[name] for other in all_settings]
+        values = [other.get(name) for other in all_settings]
         [(expected, count)] = Counter(values).most_common(1)
         if count == len(values):
             continue

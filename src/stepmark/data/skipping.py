@@ -6,6 +6,7 @@ complete, its ids have a negative value at that position, and its records have n
 
 import logging
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 
@@ -26,7 +27,21 @@ def is_skippable(error: DataError) -> bool:
     return "skip_reason" in vars(error)
 
 
-def remove_malformed(
+def read_valid_records(
+    read_records: RecordReader, segments: list[Segment], epoch: int, skip_malformed: bool
+) -> tuple[IntArray, Any]:
+    """Return the ids, with -1 for each skipped record, and the other records."""
+    ids = np.concatenate([np.empty(0, np.int64), *(segment.ids for segment in segments)])
+    try:
+        return ids, read_records(ids, segments)
+    except DataError as error:
+        if not (skip_malformed and segments and is_skippable(error)):
+            raise
+    ids, segments = _remove_malformed(read_records, segments, epoch)
+    return ids, read_records(ids[ids >= 0], segments)
+
+
+def _remove_malformed(
     read_records: RecordReader, segments: list[Segment], epoch: int
 ) -> tuple[IntArray, list[Segment]]:
     """Return the ids with -1 for each malformed record, and the segments without those."""

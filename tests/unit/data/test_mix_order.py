@@ -64,7 +64,11 @@ def test_counts_and_positions_agree_with_the_enumeration(schedule_type, weights,
         counts[dataset] += 1
         counts_after = schedule.count_records(dataset, global_position + 1)
         assert counts_after[rank] == counts[dataset]
-        assert schedule.find_end(dataset, int(counts_after.sum())) == global_position + 1
+        assert schedule.find_end({dataset: int(counts_after.sum())}) == global_position + 1
+        all_counts = [schedule.count_records(i, global_position) for i in range(len(shares))]
+        assert np.array_equal(schedule.count_all_records(global_position), all_counts)
+    datasets, totals = list(range(len(shares))), np.sum(all_counts, axis=1).tolist()
+    assert np.array_equal(schedule.divide_records(datasets, totals), all_counts)
 
 
 def test_mix_order_of_sampler_version_2_is_unchanged():

@@ -4,6 +4,7 @@ import ast
 import io
 import math
 from collections.abc import Iterator, Mapping
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -50,8 +51,14 @@ class _ArrayDataset(FileDataset[NDArray[Any]]):
 
 
 def _allocate_records(record_type: str, record_count: int) -> NDArray[Any]:
-    descriptor, shape = ast.literal_eval(record_type)
+    descriptor, shape = _parse_record_type(record_type)
     return np.empty((record_count, *shape), npy_format.descr_to_dtype(descriptor))
+
+
+@cache
+def _parse_record_type(record_type: str) -> Any:
+    """Parsing is slow, and in Python 3.11 it may raise SystemError if two threads do it at once."""
+    return ast.literal_eval(record_type)
 
 
 def _describe_record_type(dtype: np.dtype[Any], shape: tuple[int, ...]) -> str:

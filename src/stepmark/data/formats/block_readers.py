@@ -67,9 +67,12 @@ class WindowReader:
 
     def __call__(self, ids: IntArray, segments: list[Segment]) -> Any:
         parts = [
-            self.take_records(self._load_window(segment.blocks), segment.offsets, segment.ids)
+            self.take_records(self._obtain_window(segment.blocks), segment.offsets, segment.ids)
             for segment in segments
         ]
+        return self.join_records(parts)
+
+    def join_records(self, parts: list[Any]) -> Any:
         if len(parts) == 1:
             return parts[0]
         return self._dataset.join_records(parts, self._index.record_type)
@@ -98,13 +101,15 @@ class WindowReader:
             return map(self._load_block, locations)
         return self._files.map_calls(self._load_block, locations)
 
-    def _load_window(self, blocks: IntArray) -> Any:
+    def load_window(self, blocks: IntArray) -> Any:
+        starts = self._index.block_starts
+        record_count = int((starts[blocks + 1] - starts[blocks]).sum())
+        return self._dataset.decode_window(self.load_blocks(blocks), record_count)
+
+    def _obtain_window(self, blocks: IntArray) -> Any:
         if self._current is None or self._current[0] is not blocks:
             self._current = None  # Free the old window before reading the new one.
-            starts = self._index.block_starts
-            record_count = int((starts[blocks + 1] - starts[blocks]).sum())
-            window = self._dataset.decode_window(self.load_blocks(blocks), record_count)
-            self._current = blocks, window
+            self._current = blocks, self.load_window(blocks)
         return self._current[1]
 
     def _load_block(self, location: tuple[Shard, int]) -> LoadedBlock:

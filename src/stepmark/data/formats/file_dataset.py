@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -127,6 +128,7 @@ class FileDataset(ABC, Generic[WindowT]):
         read_ahead_records = (
             _READ_AHEAD_BYTES * int(index.block_starts[-1]) // max(payload_bytes, 1)
         )
+        create_reader = partial(WindowReader, self, self._files, index)
         layout = DatasetLayout(
             fingerprint=(
                 f"{self._format_name}: {index.block_starts[-1]} records in "
@@ -135,7 +137,8 @@ class FileDataset(ABC, Generic[WindowT]):
             ),
             block_starts=index.block_starts,
             block_bytes=index.payload_bytes_per_block,
-            create_reader=lambda cancelled: WindowReader(self, self._files, index, cancelled),
+            create_reader=create_reader,
+            create_loader=create_reader,
             read_ahead_records=min(read_ahead_records, self.max_read_ahead_records),
             sequential_runs=index.first_blocks if index.is_compressed else None,
             has_rank_windows=index.is_compressed or self.has_rank_windows,

@@ -1,7 +1,7 @@
 """The stream of a PackedDataset.
 
-Each rank packs its own documents. The cursor names the first document that has unused tokens, so a
-resume tokenizes that one again, and a checkpoint holds no tokens.
+Each stream packs its own documents. The cursor names the first document that has unused tokens, so
+a resume tokenizes that one again, and a checkpoint holds no tokens.
 """
 
 import copy
@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from stepmark.data.compositions import PackedDataset
 from stepmark.data.global_draws import call_user_code, read_for_packing
 from stepmark.data.layout import divide_up
-from stepmark.data.order.mixing import MixedSource
+from stepmark.data.order.mixing import EpochTracker, MixedSource
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.records import list_records
 from stepmark.data.order.streams import Chunk, EpochSource, Position, RecordSource, RecordStream
@@ -63,7 +63,27 @@ class PackedSource(RecordSource):
     def create_stream(
         self, start: Position, cursor: Any, cancelled: threading.Event
     ) -> RecordStream:
-        return _PackedStream(self, start, cursor or {}, cancelled)
+        cursor = cursor or {}
+        first_document = replace(start, offset=cursor.get("document", 0))
+        rank = self.documents.settings.context.rank
+        end = self.count_documents(start, rank)
+        chunks = _generate_chunks(self.documents, first_document, end, cancelled)
+        records = _generate_records(chunks, DEFAULT_DEPTH if self.prefetches_documents else 0)
+        return PackedStream(self, rank, start, cursor, records, cancelled)
+
+    @property
+    def prefetches_documents(self) -> bool:
+        """By default, tokenize runs in the step's thread, and only the files are read ahead."""
+        is_default = self.documents.settings.prefetch is None
+        return is_default and not self.documents.has_user_code and bool(self.dataset.tokenize)
+
+    def count_documents(self, start: Position, stream: int) -> float:
+        """Return the position that follows the last document of `stream`."""
+        settings = self.documents.settings
+        if settings.epochs is None:
+            return math.inf
+        end = self.documents.find_end(settings.epochs - start.epoch)
+        return divide_up(end - stream, settings.stream_count)
 
 
 class _Document(Struct):
@@ -79,20 +99,24 @@ class _Document(Struct):
         return self.digest
 
 
-class _PackedStream(RecordStream):
+class PackedStream(RecordStream):
     """Always buffers one further sequence if there is one, so that it knows its last batch."""
 
     def __init__(
         self,
         source: PackedSource,
+        stream: int,
         start: Position,
         cursor: dict[str, Any],
+        records: Iterator[tuple[int, Any]],
         cancelled: threading.Event,
     ) -> None:
         self._dataset = source.dataset
         self._source = source.documents
         self._context = source.documents.settings.context
-        self._start = start
+        self._stream = stream
+        self._stream_count = source.documents.settings.stream_count
+        self._epochs = EpochTracker(source.documents, start.epoch)
         self._sequence_position = start.offset
         self._document_position: int = cursor.get("document", 0)
         self._used_token_count: int = cursor.get("token", 0)
@@ -101,12 +125,7 @@ class _PackedStream(RecordStream):
         self._tokenize = source.dataset.tokenize
         if self._tokenize and self._source.has_user_code and get_rules_version() >= 3:
             self._tokenize = partial(call_with_copy, self._tokenize)
-        first_document = replace(start, offset=self._document_position)
-        chunks = _generate_chunks(self._source, first_document, cancelled)
-        # By default, tokenize runs in the step's thread, and only the files are read ahead.
-        is_prefetched = self._source.settings.prefetch is None and not self._source.has_user_code
-        depth = DEFAULT_DEPTH if is_prefetched and self._tokenize else 0
-        self._records = _generate_records(chunks, depth)
+        self._records = records
         self._cancelled = cancelled
         self._buffer = array("q")
         self._fill_buffer(1)
@@ -128,8 +147,7 @@ class _PackedStream(RecordStream):
 
     def get_epoch(self) -> int:
         position = self._documents[0].position if self._documents else self._document_position
-        global_position = position * self._context.world_size + self._context.rank
-        return self._start.epoch + self._source.compute_epoch(global_position)
+        return self._epochs.get_epoch(position * self._stream_count + self._stream)
 
     def get_cursor(self) -> object:
         if not self._documents:
@@ -144,11 +162,14 @@ class _PackedStream(RecordStream):
         )
 
     def read_chunk(self, count: int) -> Chunk:
-        length, pad_token, epoch = (
-            self._dataset.sequence_length,
-            self._dataset.pad_token,
-            self.get_epoch(),
-        )
+        epoch = self.get_epoch()
+        ids, tokens = self.read_sequences(count)
+        sequences = np.frombuffer(tokens, np.int64).reshape(-1, self._dataset.sequence_length)
+        return np.array(ids, np.int64), [epoch] * len(ids), sequences
+
+    def read_sequences(self, count: int) -> tuple[range, "array[int]"]:
+        """Advance by `count` positions, and return the ids and tokens at them."""
+        length, pad_token = self._dataset.sequence_length, self._dataset.pad_token
         self._fill_buffer((count + 1) * length)
         token_count = min(count * length, len(self._buffer))
         if pad_token is None:
@@ -160,11 +181,10 @@ class _PackedStream(RecordStream):
             self._documents.popleft()
         if pad_token is not None:
             tokens.extend([pad_token] * (-token_count % length))
-        sequences = np.frombuffer(tokens, np.int64).reshape(-1, length)
-        positions = np.arange(self._sequence_position, self._sequence_position + len(sequences))
+        first_id = self._sequence_position * self._stream_count + self._stream
         self._sequence_position += count
-        ids = positions * self._context.world_size + self._context.rank
-        return ids, [epoch] * len(ids), sequences
+        end_id = first_id + len(tokens) // length * self._stream_count
+        return range(first_id, end_id, self._stream_count), tokens
 
     def _fill_buffer(self, token_count: int) -> None:
         empty_count = 0
@@ -217,12 +237,10 @@ class _PackedStream(RecordStream):
 
 
 def _generate_chunks(
-    source: MixedSource, start: Position, cancelled: threading.Event
+    source: MixedSource, start: Position, end: float, cancelled: threading.Event
 ) -> Iterator[Chunk | None]:
     """None follows the last epoch."""
-    end, position, context = math.inf, start.offset, source.settings.context
-    if (epochs := source.settings.epochs) is not None:
-        end = divide_up(source.find_end(epochs - start.epoch) - context.rank, context.world_size)
+    position = start.offset
     stream = source.create_stream(start, None, cancelled)
     while position < end:
         with read_for_packing():
@@ -236,10 +254,14 @@ def _generate_records(chunks: Iterator[Chunk | None], depth: int) -> Iterator[tu
     """The thread ends when the stream, which has the only reference to the result, is freed."""
     with closing(Prefetcher(chunks, depth, threading.Event())) as prefetcher:
         while chunk := prefetcher.fetch_item():
-            ids, _, records = chunk
-            valid_records = iter(list_records(records, int(np.count_nonzero(ids >= 0))))
-            for record_id in ids.tolist():
-                yield record_id, next(valid_records) if record_id >= 0 else None
+            yield from list_documents(chunk)
+
+
+def list_documents(chunk: Chunk) -> list[tuple[int, Any]]:
+    """Return (id, record) pairs. A skipped record has a negative id."""
+    ids, _, records = chunk
+    valid_records = iter(list_records(records, int(np.count_nonzero(ids >= 0))))
+    return [(index, next(valid_records) if index >= 0 else None) for index in ids.tolist()]
 
 
 def _convert_tokens(values: Any) -> "array[int]":

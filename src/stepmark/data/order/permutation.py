@@ -17,7 +17,7 @@ def derive_key(*parts: int | str) -> int:
     return int.from_bytes(hashlib.sha256(text.encode()).digest()[:8], "little")
 
 
-def _hash_counters(counters: NDArray[np.uint64], key: Any) -> NDArray[np.uint64]:
+def hash_counters(counters: NDArray[np.uint64], key: Any) -> NDArray[np.uint64]:
     """Replace each counter, in place, with that output of the SplitMix64 stream seeded by `key`."""
     counters *= np.uint64(0x9E3779B97F4A7C15)
     counters += np.uint64(key)
@@ -36,7 +36,7 @@ def compute_permutation(size: int, key: int) -> NDArray[np.int64]:
     result does not depend on the sorting algorithm.
     """
     index_mask = np.uint64((1 << size.bit_length()) - 1)
-    sort_keys = _hash_counters(np.arange(size, dtype=np.uint64), key)
+    sort_keys = hash_counters(np.arange(size, dtype=np.uint64), key)
     sort_keys &= ~index_mask
     sort_keys |= np.arange(size, dtype=np.uint64)
     sort_keys.sort()
@@ -66,6 +66,6 @@ def create_record_generators(
     counters = ids[:, None] * _PCG64_SEED_WORDS + np.arange(_PCG64_SEED_WORDS)
     keys_by_epoch = {epoch: derive_key("transform", seed, epoch) for epoch in set(epochs)}
     keys = np.array([keys_by_epoch[epoch] for epoch in epochs], np.uint64)
-    for words in _hash_counters(counters.astype(np.uint64), keys[:, None]):
+    for words in hash_counters(counters.astype(np.uint64), keys[:, None]):
         seed_sequence: Any = _PrecomputedSeed(words)
         yield np.random.Generator(np.random.PCG64(seed_sequence))

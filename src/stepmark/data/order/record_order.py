@@ -2,7 +2,14 @@
 
 import numpy as np
 
-from stepmark.data.layout import DatasetLayout, IntArray, Segment, compute_starts, divide_up
+from stepmark.data.layout import (
+    DatasetLayout,
+    IntArray,
+    Segment,
+    compute_starts,
+    concatenate_ranges,
+    divide_up,
+)
 from stepmark.data.order.permutation import compute_permutation, derive_key
 
 
@@ -15,10 +22,7 @@ def compute_rank_range(record_count: int, rank: int, world_size: int) -> range:
 
 def _expand_ranges(starts: IntArray, indexes: IntArray) -> IntArray:
     """Concatenate range(starts[index], starts[index + 1]) for each of `indexes`."""
-    sizes = starts[indexes + 1] - starts[indexes]
-    values = np.repeat(starts[indexes] - compute_starts(sizes)[:-1], sizes)
-    values += np.arange(len(values))
-    return values
+    return concatenate_ranges(starts[indexes], starts[indexes + 1] - starts[indexes])
 
 
 def _interleave_runs(blocks: IntArray, run_blocks: int, window_blocks: int) -> IntArray:
@@ -27,6 +31,38 @@ def _interleave_runs(blocks: IntArray, run_blocks: int, window_blocks: int) -> I
     positions = np.arange(len(blocks))
     pieces = positions * piece_count // len(blocks)
     return blocks[np.lexsort([positions - pieces.searchsorted(pieces), pieces // window_blocks])]
+
+
+def permute_range(size: int, label: str, seed: int | None, epoch: int) -> IntArray:
+    if seed is None:
+        return np.arange(size, dtype=np.int64)
+    return compute_permutation(size, derive_key(label, seed, epoch))
+
+
+def order_blocks(
+    layout: DatasetLayout, seed: int | None, epoch: int, window_blocks: int
+) -> tuple[IntArray, IntArray]:
+    """Return an epoch's blocks, and the position of each one's first record followed by the end."""
+    if (runs := layout.sequential_runs) is None:
+        blocks = permute_range(layout.block_count, "blocks", seed, epoch)
+    else:
+        blocks = _expand_ranges(runs, permute_range(len(runs) - 1, "shards", seed, epoch))
+        if layout.interleaves_runs and seed is not None:
+            blocks = _interleave_runs(blocks, int(np.diff(runs).max()), window_blocks)
+    return blocks, compute_starts(np.diff(layout.block_starts)[blocks])
+
+
+def locate_blocks(block_positions: IntArray, positions: range) -> range:
+    """Return the indexes, in the epoch's order, of the blocks that have any of `positions`."""
+    first = int(block_positions.searchsorted(positions.start, side="right")) - 1
+    return range(first, int(block_positions.searchsorted(positions.stop)))
+
+
+def compute_window_bounds(block_positions: IntArray, share: range, window_blocks: int) -> IntArray:
+    """Windows have near-equal block counts, so that the last one mixes as well as the others."""
+    blocks = locate_blocks(block_positions, share)
+    window_count = divide_up(len(blocks), window_blocks)
+    return blocks.start + np.arange(window_count + 1) * len(blocks) // window_count
 
 
 class EpochOrder:
@@ -48,22 +84,9 @@ class EpochOrder:
         self.epoch = epoch
         self._seed = seed
         self._block_starts = layout.block_starts
-        block_count = len(layout.block_starts) - 1
-        if (runs := layout.sequential_runs) is None:
-            self._blocks = self._get_permutation(block_count, "blocks")
-        else:
-            run_order = self._get_permutation(len(runs) - 1, "shards")
-            self._blocks = _expand_ranges(runs, run_order)
-            if layout.interleaves_runs and seed is not None:
-                run_blocks = int(np.diff(runs).max())
-                self._blocks = _interleave_runs(self._blocks, run_blocks, window_blocks)
-        block_positions = compute_starts(np.diff(layout.block_starts)[self._blocks])
+        self._blocks, block_positions = order_blocks(layout, seed, epoch, window_blocks)
         self._share = share if share and layout.has_rank_windows else range(layout.record_count)
-        first = int(block_positions.searchsorted(self._share.start, side="right")) - 1
-        block_count = int(block_positions.searchsorted(self._share.stop)) - first
-        # Windows have near-equal block counts, so that the last one mixes as well as the others.
-        window_count = divide_up(block_count, window_blocks)
-        self._window_bounds = first + np.arange(window_count + 1) * block_count // window_count
+        self._window_bounds = compute_window_bounds(block_positions, self._share, window_blocks)
         self._window_starts = block_positions[self._window_bounds]
         self._window_positions = range(0)
         self._window: Segment | None = None
@@ -100,6 +123,4 @@ class EpochOrder:
         return Segment(blocks, offsets, _expand_ranges(self._block_starts, blocks)[offsets])
 
     def _get_permutation(self, size: int, label: str) -> IntArray:
-        if self._seed is None:
-            return np.arange(size, dtype=np.int64)
-        return compute_permutation(size, derive_key(label, self._seed, self.epoch))
+        return permute_range(size, label, self._seed, self.epoch)

@@ -12,16 +12,18 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stepmark.data.layout import DatasetLayout, IntArray, divide_up
+from stepmark.data.layout import DatasetLayout, IntArray, Segment, divide_up
+from stepmark.data.order.lanes import choose_global_blocks, choose_lane_count
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.record_order import EpochOrder, compute_rank_range
 from stepmark.data.order.records import replace_row_tuples
 from stepmark.data.rules import get_rules_version
-from stepmark.data.skipping import is_skippable, remove_malformed
+from stepmark.data.skipping import is_skippable, read_valid_records
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
 NO_IDS = np.empty(0, np.int64)
+DEFAULT_MAX_WINDOW_BYTES = 512 * 2**20
 
 # Ids, the epoch of each record in its own dataset, and the records. A skipped record has a
 # negative id and an epoch, but no entry in the records.
@@ -38,8 +40,12 @@ class ReadSettings:
     """The Loader's arguments. A `seed` of None gives the dataset's own order.
 
     Attributes:
+        batch_size: The positions of one stream in each step.
         needs_rows: A transform, mix or pack takes the dataset's results apart.
         prefetch: None prefetches only the sources that are pure.
+        fixed_stream_count: That of a global batch. With None, each rank is one stream.
+        share: The dataset's fraction of the loader's records.
+        max_window_bytes: The memory for the windows of all of a rank's datasets.
     """
 
     context: InputContext
@@ -50,13 +56,26 @@ class ReadSettings:
     skip_malformed: bool = False
     needs_rows: bool = False
     prefetch: int | None = None
+    fixed_stream_count: int | None = None
+    share: float = 1.0
+    max_window_bytes: int = DEFAULT_MAX_WINDOW_BYTES
+
+    @property
+    def stream_count(self) -> int:
+        return self.fixed_stream_count or self.context.world_size
+
+    @property
+    def streams(self) -> range:
+        """The streams that this rank reads."""
+        count = self.stream_count // self.context.world_size
+        return range(self.context.rank * count, (self.context.rank + 1) * count)
 
 
 class Position(msgspec.Struct, array_like=True, frozen=True):
     """A point in the record order. It is the same on all ranks.
 
     Attributes:
-        offset: A rank's positions since the start of `epoch`. Each step has batch_size of them.
+        offset: A stream's positions since the start of `epoch`. Each step has batch_size of them.
             Unless each epoch starts with a new batch, it keeps counting through later epochs.
         restart_count: How often an epoch was started again with other input. It keys the shuffle.
     """
@@ -126,23 +145,52 @@ class RecordSource(ABC):
         """`cursor` is None at offset 0."""
 
 
+class SegmentReader:
+    """Reads a dataset's records in the form that the Loader needs."""
+
+    def __init__(self, source: "EpochSource", cancelled: threading.Event) -> None:
+        self._layout = source.layout
+        self._read_records = source.layout.create_reader(cancelled)
+        self._needs_rows = (
+            source.settings.needs_rows and source.has_user_code and get_rules_version() > 1
+        )
+
+    def read_segments(
+        self, segments: list[Segment], epoch: int, skip_malformed: bool
+    ) -> tuple[IntArray, Any]:
+        ids, records = read_valid_records(self._read_records, segments, epoch, skip_malformed)
+        if self._needs_rows and len(valid_ids := ids[ids >= 0]):
+            read_sample = cache(lambda: self._read_sample(valid_ids))
+            records = replace_row_tuples(records, len(valid_ids), read_sample)
+        return ids, records
+
+    def _read_sample(self, valid_ids: IntArray) -> Any:
+        """Repeat an id only to avoid a malformed record, since a dataset may need distinct ids."""
+        try:
+            return self._read_records(self._choose_sample(valid_ids), [])
+        except DataError as error:
+            if not is_skippable(error):
+                raise
+            return self._read_records(np.append(valid_ids, valid_ids[-1]), [])
+
+    def _choose_sample(self, ids: IntArray) -> IntArray:
+        """Return another number of ids, from the same blocks. One id may give a bare record."""
+        if len(ids) > 2:
+            return ids[:-1]
+        return np.arange(ids[0], ids[0] + 3, dtype=np.int64) % self._layout.record_count
+
+
 class EpochReader:
     """Reads consecutive positions of a rank's `share` of each epoch's order."""
 
     def __init__(
         self, source: "EpochSource", restart_count: int, cancelled: threading.Event
     ) -> None:
-        self._layout = layout = source.layout
-        self._seed = source.settings.seed
-        if restart_count and self._seed is not None:
-            # With the same seed, the records that were already applied would come first.
-            self._seed = derive_key("restart", self._seed, restart_count)
+        self._layout = source.layout
+        self._seed = source.derive_seed(restart_count)
         self._window_blocks = source.window_blocks
-        self._read_records = layout.create_reader(cancelled)
+        self._reader = SegmentReader(source, cancelled)
         self._skip_malformed = source.settings.skip_malformed
-        self._needs_rows = (
-            source.settings.needs_rows and source.has_user_code and get_rules_version() > 1
-        )
         self._unread = range(0)
         self._ids = NO_IDS
         self._records: list[Any] = []
@@ -177,34 +225,10 @@ class EpochReader:
     def _read_positions(self, count: int, skip_malformed: bool) -> tuple[IntArray, Any]:
         positions = self._unread[:count]
         segments = self._order.compute_segments(positions) if positions else []
-        ids = np.concatenate([NO_IDS, *(segment.ids for segment in segments)])
-        try:
-            records = self._read_records(ids, segments)
-        except DataError as error:
-            if not (skip_malformed and segments and is_skippable(error)):
-                raise
-            ids, segments = remove_malformed(self._read_records, segments, self._order.epoch)
-            records = self._read_records(ids[ids >= 0], segments)
+        epoch = self._order.epoch if segments else 0
+        result = self._reader.read_segments(segments, epoch, skip_malformed)
         self._unread = self._unread[count:]
-        if self._needs_rows and len(valid_ids := ids[ids >= 0]):
-            read_sample = cache(lambda: self._read_sample(valid_ids))
-            records = replace_row_tuples(records, len(valid_ids), read_sample)
-        return ids, records
-
-    def _read_sample(self, valid_ids: IntArray) -> Any:
-        """Repeat an id only to avoid a malformed record, since a dataset may need distinct ids."""
-        try:
-            return self._read_records(self._choose_sample(valid_ids), [])
-        except DataError as error:
-            if not is_skippable(error):
-                raise
-            return self._read_records(np.append(valid_ids, valid_ids[-1]), [])
-
-    def _choose_sample(self, ids: IntArray) -> IntArray:
-        """Return another number of ids, from the same blocks. One id may give a bare record."""
-        if len(ids) > 2:
-            return ids[:-1]
-        return np.arange(ids[0], ids[0] + 3, dtype=np.int64) % self._layout.record_count
+        return result
 
 
 class EpochSource(RecordSource):
@@ -218,8 +242,24 @@ class EpochSource(RecordSource):
         self.fingerprint = layout.fingerprint
         self.has_user_code = self.may_draw = has_user_code
         self.is_pure = is_pure
-        self.window_blocks = settings.shuffle_blocks or layout.choose_window_blocks()
-        self._longest_share = divide_up(layout.record_count, settings.context.world_size)
+        self.window_blocks = settings.shuffle_blocks or self._choose_window_blocks()
+        """With a global batch, the blocks of all ranks together."""
+        self._longest_share = divide_up(layout.record_count, settings.stream_count)
+
+    def _choose_window_blocks(self) -> int:
+        if self.settings.fixed_stream_count:
+            return choose_global_blocks(self.layout, self.settings.share)
+        return self.layout.choose_window_blocks()
+
+    @property
+    def lane_count(self) -> int:
+        return choose_lane_count(self.layout, self.window_blocks, self.settings.stream_count)
+
+    def derive_seed(self, restart_count: int) -> int | None:
+        if restart_count and self.settings.seed is not None:
+            # With the same seed, the records that were already applied would come first.
+            return derive_key("restart", self.settings.seed, restart_count)
+        return self.settings.seed
 
     def advance_position(self, position: Position, step_count: int, batch_size: int) -> Position:
         epoch, offset = position.epoch, position.offset + step_count * batch_size
@@ -244,12 +284,14 @@ class EpochSource(RecordSource):
 
     @property
     def order_digest(self) -> int:
-        """It covers each input of EpochOrder."""
+        """It covers each input of EpochOrder, or of EpochWindows."""
         layout, runs = self.layout, self.layout.sequential_runs
-        if self.settings.seed is None:
+        stream_count = self.settings.fixed_stream_count
+        if self.settings.seed is None and not stream_count:
             return derive_key(layout.record_count)
         return derive_key(
-            self.settings.seed,
+            *((stream_count, self.lane_count) if stream_count else ()),
+            str(self.settings.seed),
             min(self.window_blocks, layout.block_count),
             layout.has_rank_windows,
             layout.interleaves_runs,

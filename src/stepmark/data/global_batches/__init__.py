@@ -1,0 +1,1 @@
+"""Loader(global_batch_size=...): a rank reads several streams. See journal/global-batches.md."""
