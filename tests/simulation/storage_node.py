@@ -4,6 +4,7 @@ import errno
 
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.fragment_batches import expand_batches
 from stepmark.quorum.messages import ConfirmFragments, ManifestContents, StorageDirective
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.machine import (
@@ -214,9 +215,9 @@ class StorageNode(Node):
 
     def _verify_fragments(self, request: ConfirmFragments, sender: Node) -> None:
         attempt = (request.generation, request.attempt)
-        self.cluster.checker.observe_read_back(attempt, request.fragments)
-        self.discard_if_damaged(request.fragments)
-        self.discard_if_damaged(request.presence_only, check_data=False)
+        self.cluster.checker.observe_read_back(attempt, expand_batches(request.fragments))
+        self.discard_if_damaged(expand_batches(request.fragments))
+        self.discard_if_damaged(expand_batches(request.presence_only), check_data=False)
         self._execute_actions(self.machine.handle_verified(self.read_clock(), request), sender)
 
     def _draw_sync_seconds(self) -> float:

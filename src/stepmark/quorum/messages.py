@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
+from stepmark.quorum.fragment_batches import FragmentBatch
 from stepmark.quorum.lineage import NO_LINEAGE, Lineage
 from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, StoredObject, Version
 from stepmark.transport.sockets import Address
@@ -170,9 +171,9 @@ class ConfirmFragments(Struct, frozen=True, tag=True):
 
     generation: int
     attempt: int
-    fragments: tuple[FragmentId, ...]
+    fragments: tuple[FragmentBatch, ...]
     """Read in full and compared with their checksums."""
-    presence_only: tuple[FragmentId, ...] = ()
+    presence_only: tuple[FragmentBatch, ...] = ()
     """Checked only for their name and size."""
     round_number: int = 0
     """Each round checks the disk again."""
@@ -203,12 +204,17 @@ MessageToStorage = (
     | ConfirmFragments
 )
 RELAY_FAN_OUT = 16
+LARGE_WRITE_FAN_OUT = 4
+LARGE_WRITE_BYTES = 256 << 10
+"""From this size on, the copies that a sender's link carries take longer than further hops."""
 
 
-def split_relay_targets(targets: tuple[Address, ...]) -> list[slice]:
+def split_relay_targets(write: RelayedWrite, target_count: int) -> list[slice]:
     """Split targets into at most RELAY_FAN_OUT groups. The first of a group relays to the rest."""
-    size = max(1, -(-len(targets) // RELAY_FAN_OUT))
-    return [slice(start, start + size) for start in range(0, len(targets), size)]
+    contents = (write.encoded_record,) if isinstance(write, WriteRecord) else write.contents
+    is_large = sum(map(len, contents)) >= LARGE_WRITE_BYTES
+    size = max(1, -(-target_count // (LARGE_WRITE_FAN_OUT if is_large else RELAY_FAN_OUT)))
+    return [slice(start, start + size) for start in range(0, target_count, size)]
 
 
 def send_through_tree(
@@ -220,5 +226,5 @@ def send_through_tree(
     """
     targets = sorted((r for r in reports if not r.is_witness), key=lambda r: r.info.name)
     addresses = tuple(report.info.address for report in targets)
-    for group in split_relay_targets(addresses):
+    for group in split_relay_targets(write, len(addresses)):
         send(targets[group][0].info.process_id, replace(write, relay_targets=addresses[group][1:]))

@@ -9,6 +9,7 @@ from stepmark.parts.messages import Refusal
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.fragment_batches import expand_batches
 from stepmark.quorum.lineage import NO_LINEAGE, create_lineage
 from stepmark.quorum.messages import (
     ConfirmFragments,
@@ -258,7 +259,7 @@ class StorageMachine:
         if (check := self._checks.get(request)) is None:
             self._checks[request] = _Check(running_seconds)
             return [VerifyFragments(request)]
-        fragments = request.fragments + request.presence_only
+        fragments = expand_batches(request.fragments + request.presence_only)
         lost = tuple(fragment for fragment in fragments if fragment not in self.inventory)
         reply = FragmentsConfirmed(
             request.generation,
@@ -456,5 +457,5 @@ def _list_relays(write: RelayedWrite) -> list[Relay]:
     targets = write.relay_targets
     return [
         Relay(targets[group][0], replace(write, relay_targets=targets[group][1:]))
-        for group in split_relay_targets(targets)
+        for group in split_relay_targets(write, len(targets))
     ]

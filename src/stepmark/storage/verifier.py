@@ -11,6 +11,7 @@ from contextlib import suppress
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.gate import Gate
+from stepmark.quorum.fragment_batches import expand_batches
 from stepmark.quorum.messages import ConfirmFragments
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.fragment_store import FragmentStore
@@ -48,8 +49,8 @@ class FragmentVerifier:
 
     async def verify_fragments(self, request: ConfirmFragments) -> bool:
         """Discard the damaged fragments of request. Return whether every check has ended."""
-        batches: list[tuple[tuple[FragmentId, ...], bool]] = [(request.presence_only, False)]
-        batches += (((fragment,), True) for fragment in request.fragments)
+        batches = [(expand_batches(request.presence_only), False)]
+        batches += (((fragment,), True) for fragment in expand_batches(request.fragments))
         futures = [self._readers.submit(self._verify_batch, request, *batch) for batch in batches]
         return all(await asyncio.gather(*map(asyncio.wrap_future, futures)))
 

@@ -18,6 +18,7 @@ from stepmark.parts.download import allocate_buffer, download_object
 from stepmark.parts.transfer import Gating, Transfer, TransferError
 from stepmark.protocol.gate import Gate, GatePoller, create_gate
 from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.fragment_batches import FragmentBatch, encode_keys
 from stepmark.quorum.messages import ConfirmFragments
 from tests.cluster.harness import wait_until
 from tests.tls_files import create_tls_files
@@ -168,7 +169,8 @@ def test_read_back_ignores_a_closed_gate_but_not_a_fence(upload):
     fragment, node_id = upload.future.result().list_fragments()[0]
     server = upload.storage.servers[node_id]
     server.gate.close_between(0, math.inf)
-    request = ConfirmFragments(GENERATION, 1, (fragment,))
+    batch = FragmentBatch(encode_keys([fragment.key]), *fragment[1:])
+    request = ConfirmFragments(GENERATION, 1, (batch,))
     assert asyncio.run(server.verifier.verify_fragments(request))
     server.machine.acceptor.state = AcceptorState(node_id, JOB_ID, GENERATION + 1)
     assert not asyncio.run(server.verifier.verify_fragments(request))

@@ -16,6 +16,7 @@ from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import download_object
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.fragment_batches import FragmentBatch, encode_keys
 from stepmark.quorum.messages import ConfirmFragments
 from stepmark.storage import startup
 from stepmark.storage.control_files import STATE_FILE, write_state
@@ -66,7 +67,8 @@ def test_fragment_is_unreadable_until_all_its_data_was_read(cluster, monkeypatch
     with monkeypatch.context() as patch:
         fail_calls(patch, os, "preadv")
         server.verifier.scrub_fragment(fragment)
-    asyncio.run(server.verifier.verify_fragments(ConfirmFragments(GENERATION, 1, (), (fragment,))))
+    batch = FragmentBatch(encode_keys([fragment.key]), *fragment[1:])
+    asyncio.run(server.verifier.verify_fragments(ConfirmFragments(GENERATION, 1, (), (batch,))))
     assert server.machine.unreadable == server.machine.inventory == {fragment}
     server.verifier.scrub_fragment(fragment)
     assert (server.machine.unreadable, server.machine.inventory) == (set(), {fragment})

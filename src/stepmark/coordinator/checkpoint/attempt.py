@@ -209,9 +209,10 @@ class CheckpointAttempt:
         """Return the keys of the segments whose loss is accepted. All others must be readable."""
         assert self.confirmation
         segments = [segment for segments in record.outputs.values() for segment in segments]
-        accepted_keys = {s.stored.key for s in segments}.intersection(
-            record.index.accepted_lost_keys
-        )
+        accepted_keys = set(record.index.accepted_lost_keys)
+        accepted_keys &= {s.stored.key for s in segments} if accepted_keys else set()
+        if self.confirmation.is_output_found:
+            segments = [segment for segment in segments if segment.is_gap]
         for segment in segments:
             if segment.stored.key in accepted_keys:
                 continue

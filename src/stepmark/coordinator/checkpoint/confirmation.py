@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping
 from stepmark.coordinator.checkpoint.confirmation_round import LOST_OUTPUT_ADVICE, ConfirmationRound
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import CorruptionError
+from stepmark.quorum.fragment_batches import create_batches, group_by_layout
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject, describe_gap
 
@@ -34,7 +35,7 @@ class HolderConfirmation:
         """Whether the presence check, and the read-back, also cover the committed output."""
         self._context = context
         self._id = (generation, attempt)
-        self._objects = list(dict.fromkeys(objects))
+        self._batches = create_batches(group_by_layout(dict.fromkeys(objects)))
         self._round_count = 0
         self._read_back: ConfirmationRound | None = None
         self._presence: ConfirmationRound | None = None
@@ -44,6 +45,11 @@ class HolderConfirmation:
     @property
     def error(self) -> str | None:
         return next((round_.error for round_ in self._list_rounds() if round_.error), None)
+
+    @property
+    def is_output_found(self) -> bool:
+        """If so, find_output_problem objects only to gaps."""
+        return all(round_.is_output_found for round_ in self._list_rounds())
 
     def handle_reply(self, reply: FragmentsConfirmed) -> bool:
         """Return whether the reply may complete a round."""
@@ -104,4 +110,4 @@ class HolderConfirmation:
     def _create_round(self, now: float, check_data: bool) -> ConfirmationRound:
         self._round_count += 1
         round_id = (*self._id, self._round_count)
-        return ConfirmationRound(self._context, now, round_id, self._objects, check_data)
+        return ConfirmationRound(self._context, now, round_id, self._batches, check_data)

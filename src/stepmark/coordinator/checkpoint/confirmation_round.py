@@ -1,12 +1,18 @@
 """One request to the holders of some fragments, and their replies."""
 
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import CorruptionError
 from stepmark.protocol.text import join_names
+from stepmark.quorum.fragment_batches import (
+    FragmentBatch,
+    Layout,
+    create_batches,
+    expand_batches,
+    group_by_layout,
+)
 from stepmark.quorum.identities import find_successors
 from stepmark.quorum.messages import ConfirmFragments, FragmentsConfirmed
 from stepmark.quorum.record import ControlRecord, FragmentId, ObjectKey, OutputSegment, StoredObject
@@ -17,14 +23,17 @@ LOST_OUTPUT_ADVICE = "to continue without it, rerun with --accept-lost-output"
 
 @dataclass
 class _NodeCheck:
-    fragments: list[FragmentId] = field(default_factory=list)
+    fragments: Sequence[FragmentBatch] = ()
     """All must be intact."""
-    output_fragments: list[FragmentId] = field(default_factory=list)
+    output_fragments: Sequence[FragmentBatch] = ()
     """Of committed output, which only has to be readable."""
     result: FragmentsConfirmed | None = None
     read_count: int = 0
     progress_time: float | None = None
     """None until the advance() that follows the progress."""
+    has_lost_fragment: bool = False
+    has_unreadable_fragment: bool = False
+    """Both are of `fragments`."""
 
 
 class ConfirmationRound:
@@ -33,27 +42,30 @@ class ConfirmationRound:
         context: CoordinatorContext,
         now: float,
         round_id: tuple[int, int, int],
-        objects: Iterable[StoredObject],
+        batches: Mapping[int, Sequence[FragmentBatch]],
         check_data: bool,
     ) -> None:
-        """round_id is a generation, an attempt and a round number."""
+        """round_id is a generation, an attempt and a round number. batches is by holder."""
         self.start_time = now
         self.holder_seconds = 0.0
         """How long the round has had to wait for its slowest holder, by that holder's clock."""
         self.error: str | None = None
+        self.is_output_found = True
+        """Whether every output object that the round covers is known to be readable."""
         self._context = context
         self._id = round_id
         self._check_data = check_data
-        self._checks: dict[int, _NodeCheck] = defaultdict(_NodeCheck)
-        for stored in objects:
-            for fragment, node_id in stored.list_fragments():
-                self._checks[node_id].fragments.append(fragment)
-        self._needed_counts: Counter[ObjectKey] = Counter()
-        """How many more fragments of each output object must be found."""
+        self._checks = {node_id: _NodeCheck(fragments) for node_id, fragments in batches.items()}
+        self._unanswered_count = len(self._checks)
+        """Of the nodes with fragments that must be intact."""
+        self._answered_holders: set[int] = set()
+        self._predecessors: dict[int, list[int]] = {}
+        self._output_objects: dict[ObjectKey, StoredObject] = {}
+        self._unanswered_layouts: list[Layout] = []
+        """Of the output objects for which too few holders have answered."""
         self._excluded_nodes: Collection[int] = ()
         self._lost: set[FragmentId] = set()
         self._unreadable: set[FragmentId] = set()
-        self._is_output_found = True
         self._has_completed = False
         self._send_time = float("-inf")
 
@@ -62,13 +74,16 @@ class ConfirmationRound:
         successors = find_successors(record, self._context.registry.storage)
         self._excluded_nodes = excluded_nodes
         accepted_keys = set(record.index.accepted_lost_keys)
-        for stored in record.iterate_output_objects():
-            if stored.key in accepted_keys:
-                continue
-            self._needed_counts[stored.key] = stored.data_count
-            for fragment, holder in stored.list_fragments():
-                node_id = successors[holder].node_id if holder in successors else holder
-                self._checks[node_id].output_fragments.append(fragment)
+        objects = record.iterate_output_objects()
+        self._output_objects = {s.key: s for s in objects if s.key not in accepted_keys}
+        groups = group_by_layout(self._output_objects.values())
+        self._unanswered_layouts = list(groups)
+        for holder, batches in create_batches(groups).items():
+            node_id = successors[holder].node_id if holder in successors else holder
+            if node_id != holder:
+                self._predecessors.setdefault(node_id, []).append(holder)
+            check = self._checks.setdefault(node_id, _NodeCheck())
+            check.output_fragments = (*check.output_fragments, *batches)
 
     def handle_reply(self, reply: FragmentsConfirmed) -> bool:
         """Return whether the reply may complete the round."""
@@ -76,7 +91,7 @@ class ConfirmationRound:
         is_own = (reply.generation, reply.attempt, reply.round_number) == self._id
         if not is_own or check is None or check.result:
             return False
-        if check.fragments or not self._is_output_found:
+        if check.fragments or not self.is_output_found:
             self.holder_seconds = max(self.holder_seconds, reply.check_seconds)
         if reply.lost is None:
             if reply.read_count > check.read_count:
@@ -85,9 +100,13 @@ class ConfirmationRound:
         check.result = reply
         self._lost.update(reply.lost)
         self._unreadable.update(reply.unreadable)
-        failed = {*reply.lost, *reply.unreadable}
-        self._needed_counts.subtract(f.key for f in check.output_fragments if f not in failed)
-        return all(other.result for other in self._checks.values() if other.fragments)
+        self._answered_holders.update((reply.node_id, *self._predecessors.get(reply.node_id, ())))
+        if reply.lost or reply.unreadable:
+            required = set(expand_batches(check.fragments))
+            check.has_lost_fragment = not required.isdisjoint(reply.lost)
+            check.has_unreadable_fragment = not required.isdisjoint(reply.unreadable)
+        self._unanswered_count -= bool(check.fragments)
+        return not self._unanswered_count
 
     def collect_replies(self, now: float) -> bool:
         """Return whether every holder has confirmed and is still the same live process.
@@ -98,7 +117,7 @@ class ConfirmationRound:
         is_send_due = now - self._send_time >= config.retry_seconds
         if is_send_due:
             self._send_time = now
-        self._is_output_found = max(self._needed_counts.values(), default=0) <= 0
+        self.is_output_found = self._check_output_found()
         stall_seconds = STALL_TIMEOUTS * config.failure_timeout
         is_complete, problems = True, {}
         for node_id, check in self._checks.items():
@@ -110,17 +129,17 @@ class ConfirmationRound:
             check.progress_time = now if check.progress_time is None else check.progress_time
             is_stalled = now - check.progress_time > stall_seconds
             if check.result is None and not is_stalled:
-                is_complete &= self._is_output_found and not check.fragments
+                is_complete &= self.is_output_found and not check.fragments
                 if is_send_due:
                     self._context.send(process_id, self._create_request(check))
             elif not check.fragments:
-                if check.result is None and not self._is_output_found:
+                if check.result is None and not self.is_output_found:
                     self.holder_seconds = max(self.holder_seconds, stall_seconds)
             elif check.result is None:
                 problems[node_id] = f"storage node {name} did not confirm its fragments"
-            elif not self._lost.isdisjoint(check.fragments):
+            elif check.has_lost_fragment:
                 problems[node_id] = f"a fragment on storage node {name} is corrupt or missing"
-            elif not self._unreadable.isdisjoint(check.fragments):
+            elif check.has_unreadable_fragment:
                 problems[node_id] = f"storage node {name} cannot read a fragment"
             elif check.result.process_id != process_id:
                 self.error = f"storage node {name} restarted after it confirmed its fragments"
@@ -137,7 +156,7 @@ class ConfirmationRound:
     def find_output_problem(self, segment: OutputSegment, names: Mapping[int, str]) -> str | None:
         """Say why segment cannot be read now. Raises CorruptionError if it never can."""
         stored = segment.stored
-        if self._needed_counts[stored.key] <= 0:
+        if stored.key not in self._output_objects or self._is_found(stored):
             return None
         end = segment.offset + segment.size
         subject = f"the output of rank {stored.key.rank}, bytes {segment.offset} to {end},"
@@ -153,6 +172,21 @@ class ConfirmationRound:
             f"{subject} is on unavailable storage nodes: {join_names(names[n] for n in silent)}; "
             f"{LOST_OUTPUT_ADVICE}"
         )
+
+    def _check_output_found(self) -> bool:
+        self._unanswered_layouts = [
+            (data_count, holders)
+            for data_count, holders in self._unanswered_layouts
+            if len(self._answered_holders.intersection(holders)) < data_count
+        ]
+        keys = self._output_objects.keys() & {f.key for f in (*self._lost, *self._unreadable)}
+        damaged = map(self._output_objects.__getitem__, keys)
+        return not self._unanswered_layouts and all(map(self._is_found, damaged))
+
+    def _is_found(self, stored: StoredObject) -> bool:
+        answered = (f for f, holder in stored.list_fragments() if holder in self._answered_holders)
+        count = sum(f not in self._lost and f not in self._unreadable for f in answered)
+        return count >= stored.data_count
 
     def _record_verifications(self, now: float, failed_nodes: Collection[int]) -> None:
         """A read-back without failures leaves the result to the presence check that follows."""

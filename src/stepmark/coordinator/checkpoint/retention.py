@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import StepmarkError
+from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.manifests.files import MAX_FILE_BYTES, encode_manifest
 from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 
@@ -21,7 +22,8 @@ def append_checkpoint(
     context: CoordinatorContext, record: ControlRecord, added: Checkpoint
 ) -> ControlRecord:
     """A milestone that would leave no room for later checkpoints is an ordinary checkpoint."""
-    if (size := len(encode_manifest(added))) > MAX_FILE_BYTES:
+    may_be_large = 2 * len(encode_envelope(added)) > MAX_FILE_BYTES  # That is far quicker.
+    if may_be_large and (size := len(encode_manifest(added))) > MAX_FILE_BYTES:
         raise StepmarkError(
             f"the manifest of step {added.step} would have {size} bytes for {len(added.parts)} "
             f"ranks, and its limit is {MAX_FILE_BYTES}"
