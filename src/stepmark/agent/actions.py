@@ -34,6 +34,7 @@ class StartUnitListing:
     seal: Seal
     buffer_index: int
     stride: int
+    includes_pages: bool = True
 
 
 @dataclass(frozen=True)

@@ -145,7 +145,7 @@ class BufferState:
             if sharing is None or upload.unit_ids:
                 return []
             self.running_upload = StartUnitListing(
-                upload.snapshot, upload.seal, index, sharing.stride
+                upload.snapshot, upload.seal, index, sharing.stride, sharing.includes_pages
             )
             return [self.running_upload]
         self._uploads[index] = replace(upload, unit_ids=b"")

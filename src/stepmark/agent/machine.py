@@ -67,6 +67,8 @@ class AgentMachine:
     ) -> None:
         self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0, job_id=info.job_id)
+        self._whole_directive = self.directive
+        """Unlike `directive`, which is as it was received, it always has the placements."""
         self.buffers = BufferState(list(self._index.contents))
         self.transferred_bytes = self.archive_progress = self.rewrite_progress = self.part_size = 0
         self.standby_is_ready = False
@@ -114,6 +116,7 @@ class AgentMachine:
         if self._index.job_id not in (0, directive.job_id):
             self.buffers = BufferState([BufferContent()] * len(self._index.contents))
         self.directive = directive
+        self._whole_directive = directive.restore_placements(self._whole_directive)
         if directive.restore:
             self.part_size = directive.restore.part.size
         if directive.generation > current.generation:
@@ -240,7 +243,7 @@ class AgentMachine:
             self._library_failure = None
         has_no_writer = not self._worker.is_fenced(directive)
         actions = [
-            *self.buffers.reconcile_upload(directive, has_no_writer),
+            *self.buffers.reconcile_upload(self._whole_directive, has_no_writer),
             *self.buffers.reconcile_restore(directive, has_no_writer),
             *self._rewrite.reconcile_task(
                 directive.rewrite and directive.rewrite.key, self._create_rewrite_start
@@ -257,7 +260,7 @@ class AgentMachine:
         return actions if self._index == previous else [self._index, *actions]
 
     def _create_rewrite_start(self) -> StartRewrite | None:
-        rewrite, placement = self.directive.rewrite, self.directive.placement
+        rewrite, placement = self.directive.rewrite, self._whole_directive.placement
         return StartRewrite(rewrite, placement) if rewrite and placement else None
 
     def _create_archive_start(self) -> StartArchiveTask | None:

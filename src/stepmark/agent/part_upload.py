@@ -14,7 +14,7 @@ from stepmark.parts.blocks import (
 )
 from stepmark.parts.extents import ExtentList, find_remainder
 from stepmark.parts.transfer import Transfer
-from stepmark.parts.units import list_units
+from stepmark.parts.units import digest_unit_ids, list_units
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import ContentPlan, PreparedPart
 from stepmark.quorum.record import ObjectKey, OutputSegment, Share, SharedReference, StoredObject
@@ -79,11 +79,13 @@ class PartUpload:
     def _locate_contents(self) -> list[tuple[ContentPlan, ExtentList]]:
         if not (sharing := self.action.sharing) or not sharing.contents:
             return []
-        units = list(list_units(self.part, self.digests, sharing.stride).values())
-        return [
-            (plan, ExtentList(unit for start, end in plan.unit_ranges for unit in units[start:end]))
-            for plan in sharing.contents
-        ]
+        units = list_units(self.part, self.digests, sharing.stride)
+        all_ids, located = list(units), []
+        for plan in sharing.contents:
+            ids = [unit_id for start, end in plan.unit_ranges for unit_id in all_ids[start:end]]
+            if plan.ids_digest in (b"", digest_unit_ids(ids)):
+                located.append((plan, ExtentList(map(units.__getitem__, ids))))
+        return located
 
     def _compute_content_digest(self, content: ExtentList, share_size: int) -> bytes:
         digests = content.derive_block_digests(self.part, self.digests)

@@ -24,7 +24,14 @@ from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.transfer import Transfer, TransferError
-from stepmark.parts.units import MINIMUM_PART_BYTES, list_units, sample_digests
+from stepmark.parts.units import (
+    MINIMUM_PART_BYTES,
+    UNIT_ID_BYTES,
+    digest_body,
+    list_units,
+    remove_pages,
+    sample_digests,
+)
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Rewrite, RewriteResult, Seal, Snapshot, Upload
 from stepmark.protocol.archive import ArchiveResult, CopyObject
@@ -61,6 +68,7 @@ class Transfers:
             combine_digests(digests),
             combine_digests(BlockView(output).compute_block_digests()),
             sample_digests(digests) if is_compared else b"",
+            digest_body(digests) if is_compared else b"",
         )
         return Upload(action.snapshot, seal=seal)
 
@@ -70,7 +78,10 @@ class Transfers:
             units = list_units(part, self._get_sealed_digests(action, transfer), action.stride)
         except CorruptionError as error:
             return Upload(action.snapshot, error=str(error))
-        return Upload(action.snapshot, seal=action.seal, unit_ids=b"".join(units))
+        unit_ids = b"".join(units)
+        if not action.includes_pages:  # An empty list would not count as an answer.
+            unit_ids = remove_pages(unit_ids) or unit_ids[:UNIT_ID_BYTES]
+        return Upload(action.snapshot, seal=action.seal, unit_ids=unit_ids)
 
     def upload_part(self, action: StartUpload, transfer: Transfer) -> Upload:
         part, output = self._split_buffer(action.snapshot, action.buffer_index)

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cache
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -56,10 +58,14 @@ class Directives:
         self._context = context
         self._inputs: DirectiveInputs | None = None
         self._sequence = 0
+        self._bases: dict[int, StoredObject] = {}
+        self._base_inputs: tuple[object, ...] = ()
         self._listings = SpareListings(context)
         self._requested_lists: list[tuple[int, str]] = []
         """The process id and the key of each request for the sizes of a file list."""
         self._directives: dict[int, AgentDirective] = {}
+        self._placement_sequences: dict[int, int] = {}
+        """By process id: the sequence of the first directive with the current placements."""
         self._send_times: dict[int, float] = {}
         """Of the directives that their agents have not reported yet."""
 
@@ -87,8 +93,17 @@ class Directives:
             elif context.registry.get_silence_seconds(now, process_id) > timeout:
                 continue  # A stopped agent's kernel acknowledges nothing once its buffer is full.
             elif now - send_time >= retry_seconds:
-                context.send(process_id, directive)
+                context.send(process_id, self._omit_known_placements(directive, report))
                 self._send_times[process_id] = now
+
+    def _omit_known_placements(
+        self, directive: AgentDirective, report: AgentReport
+    ) -> AgentDirective:
+        """They are most of a directive's bytes. An agent never returns to an older directive."""
+        first = (directive.generation, self._placement_sequences[report.info.process_id])
+        if directive.placement is None or (report.generation, report.directive_sequence) < first:
+            return directive
+        return replace(directive, placement=None, paced_placement=None, keeps_placements=True)
 
     def _list_agents(self, record: ControlRecord) -> dict[int, AgentReport]:
         registry = self._context.registry
@@ -99,7 +114,10 @@ class Directives:
         self._sequence += 1
         checkpoint = inputs.record.get_newest_checkpoint()
         buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
-        bases = _choose_delta_bases(inputs.record, inputs.storage)
+        base_inputs = (inputs.record.list_base_checkpoints(), checkpoint, inputs.storage)
+        if base_inputs != self._base_inputs:
+            self._base_inputs = base_inputs
+            self._bases = _choose_delta_bases(inputs.record, inputs.storage)
         restores, plans = _build_restores(inputs), _add_share_bases(inputs)
         requirements = get_requirements(self._context, inputs.record)
         file_lists = inputs.record.launch.file_lists if requirements else {}
@@ -115,7 +133,7 @@ class Directives:
                 process_id,
                 report.info.machine,
                 buffer_size,
-                bases,
+                self._bases,
                 plans,
                 restores.get(process_id),
                 requirements,
@@ -126,10 +144,16 @@ class Directives:
             if probes := self._listings.select_probes(report.info.machine):
                 built = replace(built, listing_probes=probes)
             directive = previous.get(process_id)
+            if directive is None or _get_placements(built) != _get_placements(directive):
+                self._placement_sequences[process_id] = self._sequence
             if directive is None or replace(built, sequence=directive.sequence) != directive:
                 directive = replace(built, sequence=self._sequence)
                 self._send_times[process_id] = float("-inf")
             self._directives[process_id] = directive
+
+
+def _get_placements(directive: AgentDirective) -> tuple[object, ...]:
+    return directive.placement, directive.paced_placement
 
 
 def _is_reported(directive: AgentDirective, report: AgentReport) -> bool:
@@ -139,7 +163,8 @@ def _is_reported(directive: AgentDirective, report: AgentReport) -> bool:
 
 def _choose_delta_bases(record: ControlRecord, storage: StorageMap) -> dict[int, StoredObject]:
     """Return the newest base that each rank may reuse."""
-    reusable = record.find_reusable_objects()
+    if not (reusable := record.find_reusable_objects()):
+        return {}
     return {
         rank: part.base
         for checkpoint in record.list_base_checkpoints()
@@ -175,10 +200,12 @@ def _build_restores(inputs: DirectiveInputs) -> dict[int, Restore]:
     if not inputs.restores or (checkpoint := inputs.record.get_newest_checkpoint()) is None:
         return {}
 
+    @cache
+    def resolve_nodes(*holder_sets: tuple[int, ...]) -> tuple[Holder, ...]:
+        return inputs.storage.resolve_holders(inputs.record, chain(*holder_sets))
+
     def resolve_holders(shares: SharedContent) -> tuple[Holder, ...]:
-        objects = (stored for share in shares for stored in share.list_objects())
-        node_ids = (node_id for stored in objects for node_id in stored.holders)
-        return inputs.storage.resolve_holders(inputs.record, node_ids)
+        return resolve_nodes(*(o.holders for share in shares for o in share.list_objects()))
 
     shared_holders, restores = list(map(resolve_holders, checkpoint.shared)), {}
     for process_id, rank in inputs.restores.items():

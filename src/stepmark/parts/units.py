@@ -2,7 +2,7 @@
 
 import heapq
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import xxhash
 
@@ -33,13 +33,34 @@ def get_unit_size(unit_id: bytes) -> int:
     return int.from_bytes(unit_id[_DIGEST_BYTES:]) * PAGE_BYTES
 
 
+def digest_unit_ids(unit_ids: Iterable[bytes]) -> bytes:
+    return xxhash.xxh3_128_digest(b"".join(unit_ids))
+
+
+def remove_pages(encoded_ids: bytes) -> bytes:
+    """The pages come last in a list of units, so the others keep their indexes."""
+    end = len(encoded_ids)
+    while end and get_unit_size(encoded_ids[end - UNIT_ID_BYTES : end]) == PAGE_BYTES:
+        end -= UNIT_ID_BYTES
+    return encoded_ids[:end]
+
+
+def digest_body(digests: Sequence[bytes]) -> bytes:
+    """Parts with the same result have the same units, except for their pages."""
+    return combine_digests(digests[1 : _get_tail_index(digests)])
+
+
+def _get_tail_index(digests: Sequence[bytes]) -> int:
+    return max(1, len(digests) - TAIL_BLOCK_COUNT)
+
+
 def list_units(part: memoryview, digests: Sequence[bytes], stride: int) -> dict[bytes, Extent]:
     """Return the units by id. Equal ids mean equal bytes.
 
     A unit has stride blocks on average, and its content decides where it ends. The first and the
     last blocks mix common bytes with the header and the small values, so their units are pages.
     """
-    tail_index = max(1, len(digests) - TAIL_BLOCK_COUNT)
+    tail_index = _get_tail_index(digests)
     runs, first = [], 1
     for end in range(2, tail_index + 1):
         digest = digests[end - 1]

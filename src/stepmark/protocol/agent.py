@@ -7,6 +7,7 @@ import math
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from stepmark.protocol.archive import (
     ArchiveResult,
@@ -148,6 +149,8 @@ class ContentPlan(Struct, frozen=True, array_like=True):
     """The share that this rank uploads."""
     key_number: int
     delta_base: StoredObject | None = None
+    ids_digest: bytes = b""
+    """If set, the rank stores those units itself unless their ids have this digest."""
 
 
 class SharingPlan(Struct, frozen=True, array_like=True):
@@ -155,6 +158,7 @@ class SharingPlan(Struct, frozen=True, array_like=True):
     """The mean number of blocks in a unit."""
     contents: tuple[ContentPlan, ...] | None
     """None requests the ids of the part's units."""
+    includes_pages: bool = True
 
 
 class AgentDirective(Struct, frozen=True, tag=True):
@@ -198,6 +202,13 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """0 until ranks are assigned: an older replay failure must bar a commit of local snapshots."""
     has_deadline: bool = False
     """Disks may be deleted soon, so uploads and rewrites run at full speed."""
+    keeps_placements: bool = False
+    """The placements are left out, because a directive that the agent has reported had them."""
+
+    def restore_placements(self, previous: "AgentDirective") -> "AgentDirective":
+        if not self.keeps_placements:
+            return self
+        return replace(self, placement=previous.placement, paced_placement=previous.paced_placement)
 
     def is_permitted(self, snapshot: "Snapshot") -> bool:
         attempts = [permit.attempt for permit in (self.permit, self.next_permit) if permit]
@@ -257,6 +268,7 @@ class Seal(Struct, frozen=True, array_like=True):
     output_digest: bytes = b""
     sample: bytes = b""
     """Of the part's block digests. Empty if the part is not compared with those of other ranks."""
+    body_digest: bytes = b""
 
 
 class PreparedPart(Struct, frozen=True, array_like=True):

@@ -20,7 +20,7 @@ from stepmark.parts.blocks import BLOCK_BYTES, BlockView, combine_digests
 from stepmark.parts.download import allocate_buffer, download_part, get_buffer_size
 from stepmark.parts.extents import find_remainder
 from stepmark.parts.transfer import Transfer
-from stepmark.parts.units import list_units, sample_digests
+from stepmark.parts.units import PAGE_BYTES, digest_body, list_units, sample_digests
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Placement, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
@@ -49,7 +49,7 @@ def plan_uploads(buffers):
     digests = [BlockView(buffer).compute_block_digests() for buffer in buffers]
     for buffer, blocks in zip(buffers, digests, strict=True):
         snapshot = Snapshot(GENERATION, attempt, 1, len(buffer), 0, 0, 0, False, False, {})
-        seal = Seal(combine_digests(blocks), b"", sample_digests(blocks))
+        seal = Seal(combine_digests(blocks), b"", sample_digests(blocks), digest_body(blocks))
         uploads.append(Upload(snapshot, seal=seal))
     planner.update_plan(uploads)
     for rank, plan in planner.plans.items():
@@ -177,3 +177,16 @@ def test_groups_of_equal_ranks_each_store_one_copy(storage):
     assert_restored(storage, checkpoint, buffers)
     with pytest.raises(CorruptionError, match="does not match its digest"):
         assert_restored(storage, replace(checkpoint, shared=checkpoint.shared[::-1]), buffers)
+
+
+def test_unlisted_rank_with_another_page_stores_its_pages_and_shares_the_body(storage):
+    data = bytes(create_array(0, 12 * BLOCK_BYTES))
+    buffers = [memoryview(data[:-1] + bytes([rank])) for rank in range(6)]
+    buffers[4] = memoryview(b"other" + data[5:])
+    with patch.multiple(sharing, MAX_LISTED_RANKS=2, MINIMUM_SAVED_BYTES=1):
+        uploads, _ = plan_uploads(buffers)
+        checkpoint = store_checkpoint(storage, buffers)
+    assert [rank for rank, upload in enumerate(uploads) if upload.unit_ids] == [0, 3]
+    sizes = [find_remainder(part.size, part.shared).size for part in checkpoint.parts]
+    assert sizes == [2 * PAGE_BYTES] * 4 + [4 * BLOCK_BYTES, 2 * PAGE_BYTES]
+    assert_restored(storage, checkpoint, buffers)

@@ -1,15 +1,22 @@
 """Divides the upload of one attempt's common content among the ranks that hold it.
 
 1. Each seal has a sample of the block digests. A rank whose sample meets no other uploads alone.
-2. The other ranks report the ids of their units, and get a plan.
+2. The others are grouped by the digest of their bodies. A few of each group report the ids of
+   their units, from which all get a plan. See journal/sharing-plan-at-scale.md.
 3. Each reports the share that it uploaded, and the digest of the content in its own buffer.
 
 Ranks that had nothing in common last time start at once. Their samples decide the next attempt.
 """
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 
-from stepmark.coordinator.checkpoint.common_content import find_common_contents, find_similar_ranks
+from stepmark.coordinator.checkpoint.common_content import (
+    CommonContent,
+    EqualRanks,
+    find_common_contents,
+    find_similar_ranks,
+)
 from stepmark.parts.blocks import BLOCK_BYTES, combine_digests
 from stepmark.protocol.agent import ContentPlan, PreparedPart, SharingPlan, Upload
 from stepmark.quorum.record import Share, SharedContent
@@ -21,6 +28,12 @@ MINIMUM_SHARE_BYTES = 4 << 20
 MAX_SHARE_COUNT = 64
 """With 8 data fragments each, a restore spreads its reads over up to 512 storage nodes."""
 MAX_UNIT_COUNT = 2048
+MAX_TOTAL_UNIT_COUNT = 1 << 20
+"""Of all ranks that report their ids. If there are many such ranks, the units grow."""
+MAX_RANKS_WITH_PAGES = 2048
+MAX_LISTED_RANKS = 8
+"""Of a group. One would show its body, but not which of its pages are common too."""
+MAX_IDS_PER_TICK = 250_000
 
 
 class SharingPlanner:
@@ -31,39 +44,56 @@ class SharingPlanner:
         self.is_complete = False
         self.has_similar_ranks: bool | None = None
         """None until the samples are compared."""
-        self._compared_ranks: list[int] = []
+        self._steps: Iterator[int] | None = None
+        self._uploads: Sequence[Upload] = ()
 
     def plan_separate_uploads(self, world_size: int) -> None:
         """Let each rank upload without waiting for the others. It has no effect after a plan."""
         self.plans = self.plans or dict.fromkeys(range(world_size), SharingPlan(1, ()))
 
     def update_plan(self, uploads: Sequence[Upload]) -> None:
-        """uploads has the sealed snapshot of every rank."""
-        largest_size = max(upload.snapshot.part_size for upload in uploads)
-        stride = 1 << (largest_size // (BLOCK_BYTES * MAX_UNIT_COUNT)).bit_length()
-        if self.has_similar_ranks is None:
-            samples = {r: u.seal.sample for r, u in enumerate(uploads) if u.seal and u.seal.sample}
-            similar_ranks = find_similar_ranks(samples)
-            self.has_similar_ranks = bool(similar_ranks)
-            if not self.plans:
-                self._compared_ranks = similar_ranks
-                self.plans = dict.fromkeys(samples, SharingPlan(stride, ()))
-                self.plans |= dict.fromkeys(similar_ranks, SharingPlan(stride, None))
-                self.round_count += bool(samples)
-        unit_ids = {rank: uploads[rank].unit_ids for rank in self._compared_ranks}
-        if unit_ids and all(unit_ids.values()):
-            minimum_saving = max(MINIMUM_SAVED_BYTES, int(MINIMUM_SAVED_FRACTION * largest_size))
-            contents = _plan_contents(unit_ids, minimum_saving, len(uploads))
-            self.plans = self.plans | {r: SharingPlan(stride, tuple(contents[r])) for r in contents}
-            self._compared_ranks = []
-            self.round_count += 1
-        self.is_complete = not self._compared_ranks
+        """uploads has the sealed snapshot of every rank. Call it until is_complete."""
+        self._uploads, self._steps = uploads, self._steps or self._iterate_steps()
+        total_count = 0
+        for id_count in self._steps:
+            total_count += id_count
+            if not id_count or total_count >= MAX_IDS_PER_TICK:
+                self.round_count += bool(total_count)
+                return
+        self.is_complete = True
 
     def is_waiting(self, rank: int, upload: Upload) -> bool:
         """Whether rank can do nothing until other ranks report."""
         if plan := self.plans.get(rank):
             return plan.contents is None and bool(upload.unit_ids)
         return bool(upload.seal and upload.seal.sample)
+
+    def _iterate_steps(self) -> Iterator[int]:
+        """Yield how many ids a step has processed, or 0 to wait for the ranks' reports."""
+        seals = {r: u.seal for r, u in enumerate(self._uploads) if u.seal and u.seal.sample}
+        similar_ranks = find_similar_ranks({rank: seal.sample for rank, seal in seals.items()})
+        self.has_similar_ranks = bool(similar_ranks)
+        if self.plans or not seals:
+            return
+        groups = _group_ranks({rank: seals[rank].body_digest for rank in similar_ranks})
+        listed = [rank for group in groups for rank in group.listed]
+        largest_size = max(upload.snapshot.part_size for upload in self._uploads)
+        unit_count = min(MAX_UNIT_COUNT, MAX_TOTAL_UNIT_COUNT // max(1, len(listed)))
+        stride = 1 << (largest_size // (BLOCK_BYTES * unit_count)).bit_length()
+        request = SharingPlan(stride, None, includes_pages=len(listed) <= MAX_RANKS_WITH_PAGES)
+        self.plans = dict.fromkeys(seals.keys() - similar_ranks, SharingPlan(stride, ()))
+        self.plans |= dict.fromkeys(listed, request)
+        self.round_count += 1
+        if not listed:
+            return
+        while not all(self._uploads[rank].unit_ids for rank in listed):
+            yield 0
+        unit_ids = {rank: self._uploads[rank].unit_ids for rank in listed}
+        minimum_saving = max(MINIMUM_SAVED_BYTES, int(MINIMUM_SAVED_FRACTION * largest_size))
+        contents = yield from find_common_contents(groups, unit_ids, minimum_saving)
+        plans = _plan_contents(contents, len(self._uploads))
+        self.plans = self.plans | {r: SharingPlan(stride, tuple(plans[r])) for r in similar_ranks}
+        self.round_count += 1
 
 
 def collect_shares(parts: Sequence[PreparedPart]) -> tuple[SharedContent, ...]:
@@ -80,19 +110,36 @@ def matches_shares(part: PreparedPart, contents: Sequence[SharedContent]) -> boo
     return part.shared_digests == tuple(combine_digests([s.digest for s in c]) for c in shares)
 
 
+def _group_ranks(body_digests: dict[int, bytes]) -> list[EqualRanks]:
+    """A rank with an empty digest is a group of its own."""
+    members: dict[bytes | int, list[int]] = defaultdict(list)
+    for rank, digest in body_digests.items():
+        members[digest or rank].append(rank)
+    groups = []
+    for ranks in members.values():
+        listed = _choose_evenly(ranks, min(len(ranks), MAX_LISTED_RANKS))
+        groups.append(EqualRanks(listed, [rank for rank in ranks if rank not in listed]))
+    return groups
+
+
+def _choose_evenly(ranks: Sequence[int], count: int) -> list[int]:
+    return [ranks[index * len(ranks) // count] for index in range(count)]
+
+
 def _plan_contents(
-    unit_ids: dict[int, bytes], minimum_saving: int, world_size: int
+    contents: Sequence[CommonContent], world_size: int
 ) -> dict[int, list[ContentPlan]]:
-    plans: dict[int, list[ContentPlan]] = {rank: [] for rank in unit_ids}
-    for index, (size, unit_ranges) in enumerate(find_common_contents(unit_ids, minimum_saving)):
-        ranks = list(unit_ranges)
-        share_size = _choose_share_size(size, len(ranks))
-        share_count = -(-size // share_size)
+    plans: dict[int, list[ContentPlan]] = defaultdict(list)
+    for index, (size, unit_ranges, presumed_ranges, ids_digest) in enumerate(contents):
+        share_size = _choose_share_size(size, len(unit_ranges))
         # Evenly spaced ranks have different placements.
-        uploaders = {ranks[i * len(ranks) // share_count]: i for i in range(share_count)}
-        for rank, ranges in unit_ranges.items():
-            number = rank + world_size * len(plans[rank])
-            plans[rank].append(ContentPlan(index, ranges, share_size, uploaders.get(rank), number))
+        uploaders = _choose_evenly(sorted(unit_ranges), -(-size // share_size))
+        share_indexes = {rank: share_index for share_index, rank in enumerate(uploaders)}
+        for ranges_by_rank, digest in ((unit_ranges, b""), (presumed_ranges, ids_digest)):
+            for rank, ranges in ranges_by_rank.items():
+                number, share_index = rank + world_size * len(plans[rank]), share_indexes.get(rank)
+                plan = ContentPlan(index, ranges, share_size, share_index, number, None, digest)
+                plans[rank].append(plan)
     return plans
 
 
