@@ -1,5 +1,6 @@
 """Reads single fragments from storage nodes."""
 
+import socket
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
@@ -60,6 +61,13 @@ class RemoteFragmentSource:
     def get_name(self, node_id: int) -> str:
         return self._holders[node_id].name
 
+    def get_holder(self, node_id: int) -> Holder:
+        return self._holders[node_id]
+
+    def acquire_connection(self, node_id: int) -> socket.socket:
+        """The caller must close it. Raises OSError."""
+        return self._pool.acquire_connection(self._get_address(node_id), self.timeout_seconds)
+
     def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
         return self._send_request(ReadFragment(self.job_id, self.generation, fragment), node_id)
 
@@ -83,12 +91,7 @@ class RemoteFragmentSource:
             yield reply, partial(receive_batches, connection)
 
     def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
-        with (
-            suppress(OSError),
-            self._pool.acquire_connection(
-                self._get_address(node_id), self.timeout_seconds
-            ) as connection,
-        ):
+        with suppress(OSError), self.acquire_connection(node_id) as connection:
             send_message(connection, CheckFragment(fragment))
 
     def close(self) -> None:

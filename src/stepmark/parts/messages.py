@@ -4,13 +4,15 @@ write: WriteFragment, <- Accepted, raw bytes, FragmentEnd, <- Accepted (verified
        A gated write also gets Credit messages between the two Accepted.
 read:  ReadFragment, <- FragmentHeader, <- raw bytes
 range: ReadRange, <- FragmentHeader, <- raw bytes, or the digests of their blocks
+verify: VerifyObjects, <- an ObjectHealth for each object. The connection then ends.
 """
 
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from stepmark.quorum.record import FragmentId
+from stepmark.protocol.agent import Holder
+from stepmark.quorum.record import FragmentId, StoredObject
 
 CREDIT_BYTES = 512 << 10
 
@@ -62,6 +64,28 @@ class CheckFragment(Struct, frozen=True, tag=True):
     fragment: FragmentId
 
 
+class VerifyObjects(Struct, frozen=True, tag=True):
+    """Asks the node to read every fragment of these objects from their holders."""
+
+    job_id: int
+    objects: tuple[StoredObject, ...]
+    holders: tuple[Holder, ...]
+    timeout_seconds: Annotated[float, Meta(gt=0, le=3600)]
+
+
+class ObjectHealth(Struct, frozen=True, tag=True):
+    stored: StoredObject
+    redundancy: int
+    """How many more fragments may be lost. It is negative if the object cannot be read."""
+    problems: list[str]
+    unreachable_count: int = 0
+    """The fragments that could not be read, and that are not known to be damaged."""
+
+    @property
+    def is_lost(self) -> bool:
+        return self.redundancy + self.unreachable_count < 0
+
+
 class FragmentHeader(Struct, frozen=True, tag=True):
     fragment: FragmentId
     size: Annotated[int, Meta(ge=0)]
@@ -83,4 +107,4 @@ class RefusedError(OSError):
         self.reason = refusal.reason
 
 
-FragmentRequest = WriteFragment | ReadFragment | ReadRange | CheckFragment
+FragmentRequest = WriteFragment | ReadFragment | ReadRange | CheckFragment | VerifyObjects

@@ -9,10 +9,9 @@ from pathlib import Path
 
 from stepmark.errors import CorruptionError, StepmarkError
 from stepmark.parts.archive import OBJECT_DIRECTORY, Archive
-from stepmark.parts.download import describe_object, is_lost
 from stepmark.parts.fragment_source import RemoteFragmentSource
-from stepmark.parts.object_check import check_object
-from stepmark.parts.transfer import Transfer
+from stepmark.parts.messages import ObjectHealth
+from stepmark.parts.object_health import verify_object, verify_on_nodes
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import ControlRecord, StoredObject, describe_gap
 from stepmark.quorum.redundancy import compute_voter_redundancy
@@ -25,20 +24,6 @@ from stepmark.storage.manifest_directory import MANIFEST_DIRECTORY, read_manifes
 
 PARALLEL_OBJECTS = 4
 MAX_ROUNDS = 20
-
-
-@dataclass(frozen=True)
-class ObjectHealth:
-    stored: StoredObject
-    redundancy: int
-    """How many more fragments may be lost. It is negative if the object cannot be read."""
-    problems: list[str]
-    unreachable_count: int = 0
-    """The fragments that could not be read, and that are not known to be damaged."""
-
-    @property
-    def is_lost(self) -> bool:
-        return self.redundancy + self.unreachable_count < 0
 
 
 @dataclass(frozen=True)
@@ -134,15 +119,20 @@ def measure_redundancy(job: Job, results: Iterable[ObjectHealth | ManifestHealth
 def _verify_objects(
     view: CommittedView, objects: list[StoredObject]
 ) -> dict[StoredObject, ObjectHealth]:
-    verify_object = partial(_verify_object, view)
+    objects, results = list(dict.fromkeys(objects)), {}
+    verify_here = partial(_verify_object, view)
+    if isinstance(view.source, RemoteFragmentSource):
+        results = verify_on_nodes(view.source, objects)
     if isinstance(archive := view.source, Archive):
         try:
             sizes = archive.directory.list_sizes(OBJECT_DIRECTORY)
         except OSError as error:
             raise UnreachableError(f"cannot read the archive: {error}") from error
-        verify_object = partial(_verify_file, archive, sizes)
+        verify_here = partial(_verify_file, archive, sizes)
     with ThreadPoolExecutor(PARALLEL_OBJECTS) as executor:
-        return {h.stored: h for h in executor.map(verify_object, dict.fromkeys(objects))}
+        remaining = [stored for stored in objects if stored not in results]
+        results |= zip(remaining, executor.map(verify_here, remaining), strict=True)
+    return {stored: results[stored] for stored in objects}
 
 
 def _verify_file(archive: Archive, sizes: Mapping[str, int], stored: StoredObject) -> ObjectHealth:
@@ -170,24 +160,4 @@ def _request_scrub(
 
 def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     assert not isinstance(view.source, Archive)
-    if not stored.holders:
-        problem = f"{describe_object(stored)} is not yet imported"
-        return ObjectHealth(stored, -1, [problem], unreachable_count=1)
-    errors, matches_digest, inconsistent = check_object(
-        view.source, stored, Transfer(view.record.job_id)
-    )
-    redundancy = len(stored.holders) - len(errors) - stored.data_count
-    subject, names = describe_object(stored), list(map(view.source.get_name, stored.holders))
-    problems = [f"{subject} on {names[number]}: {errors[number]}" for number in sorted(errors)]
-    if isinstance(view.source, RemoteFragmentSource):
-        # Otherwise a silent node would cost one timeout for each of its fragments.
-        silent = [number for number in errors if isinstance(errors[number], TimeoutError)]
-        view.source.update_holders(Holder(stored.holders[n], names[n], None) for n in silent)
-    if redundancy >= 0:
-        if not matches_digest:
-            problems.append(f"{subject} does not match the manifest's digest")
-            return ObjectHealth(stored, -1, problems)
-        for number in sorted(inconsistent):
-            problems.append(f"{subject} on {names[number]}: fragment does not match the object")
-            redundancy -= 1
-    return ObjectHealth(stored, redundancy, problems, sum(not is_lost(e) for e in errors.values()))
+    return verify_object(view.source, view.record.job_id, stored)

@@ -22,6 +22,7 @@ from stepmark.parts.messages import (
     ReadFragment,
     ReadRange,
     Refusal,
+    VerifyObjects,
     WriteFragment,
 )
 from stepmark.parts.priority import lower_thread_priority
@@ -101,6 +102,9 @@ class FragmentServer:
                         send_message(connection, self._read_manifests(request))
                     case CheckFragment():
                         self.verifier.scrub_fragment(request.fragment)
+                    case VerifyObjects():
+                        self._verify_objects(connection, request)
+                        return  # The thread's priority cannot be raised again.
                     case _ if refusal := self._handle_transfer(connection, request):
                         send_message(connection, refusal)
                         return
@@ -109,6 +113,15 @@ class FragmentServer:
         with self._lock:
             refusal = self._machine.check_access(request.job_id, None)
         return ManifestContents(()) if refusal else self._manifests.read_files(request)
+
+    def _verify_objects(self, connection: socket.socket, request: VerifyObjects) -> None:
+        from stepmark.parts.object_health import iterate_results  # Slow to import.
+
+        with self._lock:
+            refusal = self._machine.check_access(request.job_id, None)
+        lower_thread_priority()
+        for reply in [refusal] if refusal else iterate_results(self._config.credentials, request):
+            send_message(connection, reply)
 
     def _handle_transfer(
         self, connection: socket.socket, request: ReadFragment | ReadRange | WriteFragment
