@@ -4,23 +4,23 @@ Each machine has an agent and a storage node. Steps take 2 s, a checkpoint is du
 and one agent dies. Time is virtual, except that the coordinator is busy for as long as its calls
 really take. Frames are encoded and decoded; sockets and asyncio are not included. Reports queue
 while the coordinator is busy. With --milestones, the record first gets that many copies of the
-first checkpoint. 1,000 of 4,096 ranks need --max-gigabytes 8.
+first checkpoint.
 
     python journal/experiments/coordinator_scaling.py [--workers 512 1024] [--profile]
 """
 
 import argparse
-import cProfile
 import functools
 import gc
 import heapq
 import itertools
 import json
-import pstats
 import random
 import resource
+import signal
+import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
 import msgspec
 from msgspec.structs import replace
@@ -30,6 +30,8 @@ from stepmark.agent.machine import AgentMachine
 from stepmark.coordinator import node as production
 from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
+from stepmark.coordinator.spool import DiskSpool
+from stepmark.parts.coding import choose_data_count
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.agent import PreparedPart, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
@@ -51,28 +53,60 @@ from stepmark.transport.framing import HEADER, decode_body, decode_header, encod
 
 STEP_SECONDS = 2.0
 CHECKPOINT_STEPS = 15
-PART_BYTES = 400_000_000
+SAMPLE_SECONDS = 0.002
 ENVIRONMENT = dict.fromkeys(("code", "args", "python", "numpy", "threads"), "0123456789abcdef")
 FINGERPRINT = dict.fromkeys(("dataset", "seed", "batch_size", "sampler"), "0123456789")
+SPOOL = DiskSpool(tempfile.gettempdir()).store_content
 DECODER = msgspec.msgpack.Decoder(production.Request)
 # Without this cache, each simulated node holds a copy of the record: over 30 GB at 16,384 ranks.
 storage_machine.expand_record = functools.lru_cache(8)(storage_machine.expand_record)
 storage_machine.decode_envelope = functools.lru_cache(8)(decode_envelope)
+storage_machine.expand_batches = lambda batches: ()  # No fragment is missing.
 manifest_replica.compute_file_digest = functools.lru_cache(64)(manifest_replica.compute_file_digest)
 
 
+class Profile:
+    """Samples the coordinator's stack. A tracing profiler would change the virtual times."""
+
+    def __init__(self) -> None:
+        self.phase = ""
+        self._seconds: dict[str, Counter[str]] = defaultdict(Counter)
+        self._sample_time = time.thread_time()
+        signal.signal(signal.SIGALRM, self._add_sample)
+        signal.setitimer(signal.ITIMER_REAL, SAMPLE_SECONDS, SAMPLE_SECONDS)
+
+    def _add_sample(self, _, frame) -> None:
+        previous_time, self._sample_time = self._sample_time, time.thread_time()
+        names = {}
+        while frame and frame.f_code.co_name != "_measure":
+            names[
+                f"{frame.f_globals['__name__'].rpartition('.')[2]}:{frame.f_code.co_qualname}"
+            ] = 0
+            frame = frame.f_back
+        for name in names if frame else ():
+            self._seconds[self.phase][name] += self._sample_time - previous_time
+
+    def print_phases(self) -> None:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        for phase, seconds in self._seconds.items():
+            print(f"CPU seconds in {phase}, with callees:")
+            for name, total in seconds.most_common(70):
+                print(f"{total:8.3f} {name}")
+
+
 class Experiment:
-    def __init__(self, workers: int, agent_count: int = 1, failure_timeout: float = 5.0) -> None:
+    def __init__(self, workers: int, agent_count: int, options: argparse.Namespace) -> None:
+        self.options = options
         self.agent_count, machine_count = agent_count, workers // agent_count + 4
         self.inbox: list[bytes] = []
         self.manifest_files: dict[bytes, bytes] = {}
         self.message_counts: Counter[str] = Counter()
-        self.deadline = float("inf")
+        self.deadline = time.monotonic() + options.timeout
         self.config = JobConfig(
             target="job:train",
             workers=workers,
             storage_nodes=machine_count,
-            failure_timeout=failure_timeout,
+            failure_timeout=options.failure_timeout,
             trial_restore_seconds=None,
             create=True,
             checkpoint_steps=CHECKPOINT_STEPS,
@@ -80,9 +114,9 @@ class Experiment:
         self.rng = random.Random(0)
         self.now, self.snapshot_step, self.upload_count = 1.0, 0, 0
         self.cpu_seconds = self.longest_advance_seconds = 0.0
-        self.sent_bytes = 0
+        self.sent_bytes: Counter[str] = Counter()
         self.event_counts: Counter[str] = Counter()
-        self.profile: cProfile.Profile | None = None
+        self.profile = Profile() if options.profile else None
         self.nodes: dict[object, Agent | Storage] = {}
         """By process id and by address."""
         self._queue: list[tuple] = []
@@ -90,6 +124,7 @@ class Experiment:
         self._busy_until = self._gap_end = 0.0
         self._advance_time = self.now
         self.machine = CoordinatorMachine(self.create_info(0, 1), self.config, 0, self.rng)
+        self.machine.proposer.set_spool(SPOOL)
         self.agents = [Agent(self, index) for index in range(machine_count * agent_count)]
         for node in self.agents + [Storage(self, index) for index in range(machine_count)]:
             self.nodes[node.info.process_id] = self.nodes[node.info.address] = node
@@ -115,15 +150,17 @@ class Experiment:
 
     def run_until(self, condition) -> dict[str, float]:
         """Return what the coordinator used meanwhile."""
-        start = (self.now, self.cpu_seconds, self.sent_bytes)
+        start = (self.now, self.cpu_seconds)
         while not condition():
             if time.monotonic() > self.deadline:
                 raise TimeoutError(f"now={self.now:.1f} {self.event_counts} {self.message_counts}")
             self.now, _, callback, args = heapq.heappop(self._queue)
             callback(*args)
-        end = (self.now, self.cpu_seconds, self.sent_bytes)
-        differences = (b - a for a, b in zip(start, end, strict=True))
-        return dict(zip(("seconds", "cpu", "bytes"), differences, strict=True))
+        return {"seconds": self.now - start[0], "cpu": self.cpu_seconds - start[1]}
+
+    def start_phase(self, name: str) -> None:
+        if self.profile:
+            self.profile.phase = name
 
     def run_until_event(self, name: str) -> dict[str, float]:
         count = self.event_counts[name]
@@ -146,13 +183,9 @@ class Experiment:
         self.schedule(0.001, self._receive, encode_frame(message))
 
     def _measure(self, work, *args):
-        if self.profile:
-            self.profile.enable()
         start_time = time.thread_time()
         result = work(*args)
         seconds = time.thread_time() - start_time
-        if self.profile:
-            self.profile.disable()
         self.cpu_seconds += seconds
         self._busy_until = max(self._busy_until, self.now) + seconds
         return result, seconds
@@ -179,8 +212,9 @@ class Experiment:
 
     def _advance_and_encode(self) -> list:
         actions = self.machine.handle_tick(self.now)
-        sends = (action for action in actions if not isinstance(action, LogEvent))
-        self.sent_bytes += sum(len(encode_frame(send.message)) for send in sends)
+        for action in actions:
+            if not isinstance(action, LogEvent):
+                self.sent_bytes[type(action.message).__name__] += len(encode_frame(action.message))
         return actions
 
     def _advance(self, advance_time: float) -> None:
@@ -188,6 +222,9 @@ class Experiment:
             return
         actions, seconds = self._measure(self._advance_and_encode)
         self.longest_advance_seconds = max(self.longest_advance_seconds, seconds)
+        if self.options.trace:
+            sent = Counter(type(getattr(action, "message", action)).__name__ for action in actions)
+            print(f"  {self.now:.2f} tick of {seconds:.3f} s", dict(sent))
         for action in actions:
             if isinstance(action, LogEvent):
                 self.event_counts[action.name] += 1
@@ -204,8 +241,11 @@ class Experiment:
                 self.message_counts[type(action.message).__name__] += 1
                 receive = self.nodes[action.process_id].receive
                 self.schedule(self._busy_until - self.now + 0.001, receive, action.message)
-        self._gap_end = self._busy_until + min(0.05, production.ADVANCE_GAP_FACTOR * seconds)
-        self._schedule_advance(self._gap_end + min(0.1, self.config.heartbeat_seconds))
+        gap_seconds, timeout = production.choose_tick_delays(
+            seconds, self.config.heartbeat_seconds, self.machine.is_idle(self.now)
+        )
+        self._gap_end = self._busy_until + gap_seconds
+        self._schedule_advance(self._gap_end + timeout)
 
 
 class Storage:
@@ -226,7 +266,6 @@ class Storage:
         self._experiment.schedule(self._experiment.config.retry_seconds, self.tick)
 
     def receive(self, message) -> None:
-        self.machine.inventory.update(getattr(message, "fragments", ()))
         self._execute(self.machine.handle_message(self._experiment.now, message))
 
     def _finish_sync(self, state: AcceptorState) -> None:
@@ -289,7 +328,8 @@ class Agent:
         self._call(self._machine.handle_tick, progress)
         if directive.permit and (step := experiment.snapshot_step) > self._snapshot_step:
             self._snapshot_step, attempt = step, directive.permit.attempt
-            sizes = (PART_BYTES, 0, 0, step, False, False)
+            output_size = step if directive.assignment.rank < experiment.options.output_ranks else 0
+            sizes = (experiment.options.part_bytes, 0, 0, output_size, False, False)
             snapshot = Snapshot(directive.generation, attempt, step, *sizes, FINGERPRINT)
             self._call(self._machine.handle_worker_message, snapshot)
             reference = ReferenceDigests(
@@ -315,7 +355,8 @@ class Agent:
                 sealed = Upload(action.snapshot, seal=Seal(experiment.rng.randbytes(16)))
                 experiment.schedule(0.05, self._call, machine.handle_upload_done, sealed)
             elif isinstance(action, StartUpload):
-                seconds, upload = experiment.rng.uniform(2, 4), create_upload(action)
+                seconds = experiment.rng.uniform(0.5, 1) * experiment.options.upload_seconds
+                upload = create_upload(action)
                 experiment.schedule(seconds, self._call, machine.handle_upload_done, upload)
                 experiment.schedule(seconds, experiment.count_upload)
             elif isinstance(action, StartRestore):
@@ -325,11 +366,16 @@ class Agent:
 def create_upload(action: StartUpload) -> Upload:
     snapshot, digest = action.snapshot, action.seal.part_digest
     key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
-    holders = tuple(holder.node_id for holder in action.placement.candidates)
-    base = StoredObject(key, PART_BYTES, digest, 8, holders[:10])
-    size, output_key = snapshot.output_size, key._replace(kind="output")
-    stored = replace(base, key=output_key, size=size, data_count=1, holders=holders[:3])
-    return Upload(snapshot, PreparedPart(digest, base, output=OutputSegment(0, size, stored)))
+    placement, size = action.placement, snapshot.output_size
+    holders, parity_count = tuple(h.node_id for h in placement.candidates), placement.parity_count
+
+    def create_object(key: ObjectKey, size: int) -> StoredObject:
+        count = choose_data_count(size, len(holders), parity_count, placement.max_data_count)
+        return StoredObject(key, size, digest, count, holders[: count + parity_count])
+
+    output = OutputSegment(0, size, create_object(key._replace(kind="output"), size))
+    base = create_object(key, snapshot.part_size)
+    return Upload(snapshot, PreparedPart(digest, base, output=output if size else None))
 
 
 def add_milestones(experiment: Experiment, count: int) -> None:
@@ -344,11 +390,13 @@ def add_milestones(experiment: Experiment, count: int) -> None:
 
         return replace(first.map_objects(copy_object), step=index - count, is_milestone=True)
 
-    milestones = tuple(map(create_milestone, range(count)))
-    record = record.replace_index(checkpoints=milestones + record.checkpoints)
-    assert all(milestone.object_summary for milestone in milestones)
+    catalog, newest = proposer.catalog, record.checkpoints
+    for start in range(0, count, 20):
+        added = map(create_milestone, range(start, min(count, start + 20)))
+        checkpoints = (*catalog.checkpoints[: -len(newest)], *added, *newest)
+        catalog = build_catalog(record.replace_index(checkpoints=checkpoints), catalog, SPOOL)
+    record = record.replace_index(checkpoints=catalog.checkpoints)
     proposer.committed = experiment.machine.leader.record = record
-    catalog = build_catalog(record, proposer.catalog)
     proposer.catalog = catalog
     offer = CatalogOffer(record.version, catalog.digest)
     for node in set(experiment.nodes.values()).difference(experiment.agents):
@@ -363,7 +411,7 @@ def measure_record(experiment: Experiment, results: dict) -> None:
     assert ranks == list(range(record.world_size))
     results.update(
         record_mb=len(encode_envelope(proposer.known)) / 1e6,
-        manifest_files_mb=sum(map(len, proposer.catalog.files.values())) / 1e6,
+        manifest_files_mb=proposer.catalog.files.size / 1e6,
         voters=len(record.voters),
         peak_memory_gb=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6,
     )
@@ -371,23 +419,32 @@ def measure_record(experiment: Experiment, results: dict) -> None:
 
 def run_experiment(experiment: Experiment, results: dict) -> None:
     timeout = experiment.config.failure_timeout
+    experiment.start_phase("startup")
     results["startup_cpu"] = experiment.run_until_event("running")["cpu"]
     experiment.run_for(timeout / 2)
     experiment.run_checkpoint()
     if results["milestones"]:
         add_milestones(experiment, results["milestones"])
     experiment.run_for(timeout)
+    experiment.start_phase("idle")
     idle = experiment.run_for(timeout)
+    experiment.start_phase("commit")
+    experiment.sent_bytes.clear()
+    experiment.longest_advance_seconds = 0.0
     results["idle_cores"] = idle["cpu"] / idle["seconds"]
     write_count = experiment.message_counts["WriteRecord"]
     phases = [*experiment.run_checkpoint(), experiment.run_for(timeout)]
     results.update(
         commit_seconds=phases[1]["seconds"],
         commit_cpu=sum(p["cpu"] - p["seconds"] * results["idle_cores"] for p in phases),
-        commit_sent_mb=sum(p["bytes"] for p in phases) / 1e6,
+        snapshot_to_commit_seconds=phases[0]["seconds"] + phases[1]["seconds"],
+        commit_sent_mb=experiment.sent_bytes.total() / 1e6,
+        commit_sent_kb={name: size // 1000 for name, size in experiment.sent_bytes.items()},
+        commit_longest_tick=experiment.longest_advance_seconds,
         commit_write_count=experiment.message_counts["WriteRecord"] - write_count,
     )
     measure_record(experiment, results)
+    experiment.start_phase("recovery")
     fault_target = next(agent for agent in experiment.agents if agent._directive.assignment)
     fault_target.is_alive = False
     experiment.machine.handle_disconnect(fault_target.info.process_id)
@@ -405,16 +462,18 @@ def main() -> None:
     parser.add_argument("--agents", type=int, nargs="+", default=[1, 8])
     parser.add_argument("--failure-timeout", type=float, default=5.0)
     parser.add_argument("--timeout", type=float, default=600.0)
+    parser.add_argument("--part-bytes", type=int, default=400_000_000)
+    parser.add_argument("--output-ranks", type=int, default=1 << 30)
+    parser.add_argument("--upload-seconds", type=float, default=4.0)
     parser.add_argument("--milestones", type=int, default=0)
     parser.add_argument("--max-gigabytes", type=int, default=3)
+    parser.add_argument("--trace", action="store_true")
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_AS, (options.max_gigabytes << 30,) * 2)
     gc.disable()  # Collections would charge the simulated machines' objects to the coordinator.
     for workers, agent_count in itertools.product(options.workers, options.agents):
-        experiment = Experiment(workers, agent_count, options.failure_timeout)
-        experiment.deadline = time.monotonic() + options.timeout
-        experiment.profile = cProfile.Profile() if options.profile else None
+        experiment = Experiment(workers, agent_count, options)
         results = {
             "workers": workers,
             "agents": agent_count,
@@ -433,8 +492,7 @@ def main() -> None:
             flush=True,
         )
         if experiment.profile:
-            experiment.profile.dump_stats(f"{workers}x{agent_count}.prof")
-            pstats.Stats(experiment.profile).sort_stats("cumulative").print_stats(45)
+            experiment.profile.print_phases()
         del experiment
         gc.collect()
 

@@ -42,7 +42,8 @@ def _encode_content(record: ControlRecord, process_ids: dict[int, int] | None = 
     version = Version(0, record.version.sequence)
     record = replace(record, version=version).replace_index(next_attempt=0, open_attempts=())
     record = record.replace_index(outputs=dict(sorted(record.outputs.items())))
-    return msgspec.msgpack.encode(replace(record, member_process_ids=process_ids or {}))
+    record = replace(record, member_process_ids=process_ids or {})
+    return msgspec.msgpack.encode(record, enc_hook=tuple)  # For SpooledParts.
 
 
 class Checker:

@@ -2,10 +2,14 @@
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.checkpoint import repair_scope
 from stepmark.coordinator.registry import Registry
+from stepmark.protocol.agent import AgentDirective
 from stepmark.quorum.envelope import MAGIC
+from stepmark.quorum.manifests import catalog, spooled
 from stepmark.quorum.messages import WriteRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.random_faults import ARCHIVE_SEEDS, MANIFEST_SEEDS
 from tests.simulation.scenario_steps import (
     count_prepared_ranks,
     drop_writes_to,
@@ -13,6 +17,7 @@ from tests.simulation.scenario_steps import (
     heal_network,
     start_cluster,
 )
+from tests.simulation.sweep import run_seed
 
 
 def test_only_an_error_or_the_last_prepared_part_is_urgent():
@@ -56,3 +61,51 @@ def test_only_a_node_that_missed_writes_gets_the_whole_record():
     cluster.run_until_step(24)
     assert receivers & {host.name for host in cluster.list_hosts("storage")} == {behind.name}
     assert behind.disk.state.accepted > missed_version
+
+
+def test_unchanged_placements_are_not_sent_again():
+    cluster, directives = start_cluster(step_count=100), []
+
+    def observe_directive(_source, _target, message):
+        if isinstance(message, AgentDirective) and message.assignment:
+            directives.append(message)
+
+    cluster.run_until_step(10)
+    cluster.network.filters.append(observe_directive)
+    cluster.run_until_step(20)
+    assert {(message.placement, message.keeps_placements) for message in directives} == {
+        (None, True)
+    }
+
+
+def spool_old_checkpoints(monkeypatch, decoded_count):
+    """Return a list that grows with each decoding of a spooled checkpoint."""
+    chains, decode_parts = [], spooled._decode_parts
+    monkeypatch.setattr(catalog, "MAX_DECODED_PARTS", 0)
+    monkeypatch.setattr(catalog, "MIN_DECODED_CHECKPOINTS", decoded_count)
+    monkeypatch.setattr(spooled, "_decode_parts", lambda c: chains.append(c) or decode_parts(c))
+    return chains
+
+
+def test_commit_decodes_no_old_milestone(monkeypatch):
+    monkeypatch.setattr(repair_scope, "MAX_EXAMINED_PARTS", 1)
+    chains = spool_old_checkpoints(monkeypatch, catalog.MIN_DECODED_CHECKPOINTS)
+    cluster = start_cluster(options={"milestone_steps": 4}, step_count=100)
+    machine = cluster.find_leader().machine
+
+    def handle_tick(now, original=machine.handle_tick):
+        chains.clear()  # The simulator's checker reads every checkpoint between the ticks.
+        actions = original(now)
+        assert not chains
+        return actions
+
+    machine.handle_tick = handle_tick
+    cluster.run_until_step(40)
+    assert sum(map(spooled.is_spooled, machine.leader.record.checkpoints)) >= 7
+
+
+def test_job_with_spooled_checkpoints_keeps_every_promise_under_random_faults(monkeypatch):
+    chains = spool_old_checkpoints(monkeypatch, 0)
+    results = [run_seed(seed) for seed in (*ARCHIVE_SEEDS[:8], *MANIFEST_SEEDS[:4])]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    assert chains

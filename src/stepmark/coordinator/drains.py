@@ -360,8 +360,7 @@ def list_needed_nodes(record: ControlRecord, storage: StorageMap) -> set[int]:
     Also return each listed node without a vote, on which the manifest files may still depend.
     """
     needed = {*record.storage_nodes}.difference(record.voters).union(record.membership.witnesses)
-    recoverable = (stored for stored in record.iterate_objects() if not storage.is_lost(stored))
-    return needed.union(node for stored in recoverable for node in stored.holders)
+    return needed | storage.list_recoverable_holders(record)
 
 
 def should_yield_leadership(context: CoordinatorContext, drains: Iterable[Drain]) -> bool:

@@ -21,6 +21,8 @@ from stepmark.quorum.record import ControlRecord, ObjectKey
 
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
+SCAN_SECONDS_PER_RANK = 25e-6
+"""The ticks of a commit follow each other quickly, and need not all examine every running rank."""
 
 
 def _get_snapshot_step(reports: list[AgentReport]) -> int:
@@ -57,6 +59,8 @@ class RankGroup:
         self.is_running = False
         """Every rank has restored its state."""
         self.has_returned = False
+        self.is_scanned = True
+        """Whether the last observe_reports has examined every rank."""
         first = next(iter(assignments.values()))
         self.requirements = LaunchRequirements(first.options, record.launch.environment or {})
         self.step = self._start_step = first.start_step or 0
@@ -64,21 +68,30 @@ class RankGroup:
         self._context = context
         self._history = history
         self._generation = record.version.generation
-        self._start_time = self._event_time = now
+        self._start_time = self._event_time = self._scan_time = now
         self._stalled_stop = StalledStopDetector(context.config, self._start_step)
         self._preloads: dict[int, int] = {}
         self._interruption_time: float | None = None
 
     def observe_reports(self, now: float, must_stop: bool = False) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
-        if lost := tuple(a.rank for key, a in self.assignments.items() if key not in agents):
+        if not agents.keys() >= self.assignments.keys():
+            lost = tuple(a.rank for key, a in self.assignments.items() if key not in agents)
             message = f"the agent of rank {join_names(lost)} exited or is silent"
             has_exited = self._context.registry.timed_out.keys().isdisjoint(self.assignments)
             return FailureDiagnosis("lost", lost, message, error_type=EXTERNAL_KILL * has_exited)
-        self.reports = [agents[process_id] for process_id in self.assignments]
+        self.reports = list(map(agents.__getitem__, self.assignments))
+        is_due = now - self._scan_time >= SCAN_SECONDS_PER_RANK * len(self.reports)
+        self.is_scanned = is_due or not self.is_running or any(r.failure for r in self.reports)
+        if not self.is_scanned:
+            return None
+        self._scan_time = now
+        fit_values = None
         for rank, report in enumerate(self.reports):
-            if refusal := find_refusal(report, self.requirements):
-                return FailureDiagnosis("unfit", (rank,), refusal)
+            if (values := (report.load_error, report.options, report.environment)) != fit_values:
+                if refusal := find_refusal(report, self.requirements):
+                    return FailureDiagnosis("unfit", (rank,), refusal)
+                fit_values = values
         if all(report.progress.generation == self._generation for report in self.reports):
             self._observe_progress(now)
         stall = self.is_running and self._stalled_stop.diagnose_failure(
@@ -238,6 +251,8 @@ class RankGroup:
         config, registry = self._context.config, self._context.registry
         if not spares:
             return {}
+        if not self.is_scanned:
+            return {key: rank for key, rank in self._preloads.items() if key in spares}
         limit = max(SUSPICION_HEARTBEATS * config.heartbeat_seconds, config.failure_timeout / 4)
         suspects = set(self.detector.suspected_ranks).union(
             assignment.rank

@@ -17,6 +17,7 @@ import msgspec
 from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine, CoordinatorMessage
 from stepmark.coordinator.registry import Report
+from stepmark.coordinator.spool import DiskSpool
 from stepmark.errors import StepmarkError
 from stepmark.protocol.config import EVENT_LOG_NAME, NodeConfig
 from stepmark.protocol.control import (
@@ -33,6 +34,8 @@ from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 ADVANCE_GAP_FACTOR = 3
 """The wait after each advance(), as a multiple of its duration, so that reports are batched."""
 TICK_SECONDS = 0.1
+TICK_INTERVAL_FACTOR = 4
+"""The wait for a tick that no message has called for, as a multiple of the last one's duration."""
 PROBE_TIMEOUT_SECONDS = 0.8
 """Below the time for which a command waits for the leader once a standby has answered."""
 READ_BATCH_SECONDS = 0.02
@@ -44,6 +47,15 @@ OWNER_TIMEOUT_SECONDS = 60.0
 Request = CoordinatorMessage | StatusRequest | RecordRequest
 _DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 logger = logging.getLogger(__name__)
+
+
+def choose_tick_delays(
+    duration_seconds: float, heartbeat_seconds: float, is_idle: bool
+) -> tuple[float, float]:
+    """Return the wait after a tick, and the further wait unless a message is urgent."""
+    timeout = max(TICK_SECONDS, is_idle * heartbeat_seconds / 2)
+    timeout = min(max(timeout, TICK_INTERVAL_FACTOR * duration_seconds), heartbeat_seconds)
+    return min(0.05, ADVANCE_GAP_FACTOR * duration_seconds), timeout
 
 
 class CoordinatorNode:
@@ -70,6 +82,7 @@ class CoordinatorNode:
             len(config.coordinators),
             archive_error,
         )
+        self._machine.proposer.set_spool(DiskSpool(config.data_dir).store_content)
         self._channels: dict[int, Channel] = {}
         self._wake = asyncio.Event()
         self._tick_ended = asyncio.Event()
@@ -97,18 +110,18 @@ class CoordinatorNode:
         if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
             self._tasks.create_task(self._batch_reads())
         heartbeat_seconds = self._config.job.heartbeat_seconds
-        tick_seconds = min(TICK_SECONDS, heartbeat_seconds)
-        idle_tick_seconds = max(tick_seconds, heartbeat_seconds / 2)
         while True:
             self._wake.clear()
-            start_time = time.monotonic()
+            start_time, start_cpu_time = time.monotonic(), time.thread_time()
             self._handle_tick(start_time)
             self._tick_ended.set()
             self._tick_ended.clear()
             self._is_idle = self._machine.is_idle(start_time)
-            await asyncio.sleep(min(0.05, ADVANCE_GAP_FACTOR * (time.monotonic() - start_time)))
+            seconds = time.thread_time() - start_cpu_time
+            gap_seconds, timeout = choose_tick_delays(seconds, heartbeat_seconds, self._is_idle)
+            await asyncio.sleep(gap_seconds)
             with suppress(TimeoutError):
-                async with asyncio.timeout(idle_tick_seconds if self._is_idle else tick_seconds):
+                async with asyncio.timeout(timeout):
                     await self._wake.wait()
 
     def close(self) -> None:

@@ -25,6 +25,7 @@ from stepmark.quorum.manifests.replication import (
     StorageSet,
     find_catalog_holders,
 )
+from stepmark.quorum.manifests.spooled import Spool, keep_in_memory
 from stepmark.quorum.messages import (
     ManifestContents,
     ReadManifests,
@@ -82,6 +83,7 @@ class Proposer:
         """The leader keeps it current."""
         self.catalog = EMPTY_CATALOG
         """The manifest files of the last record that this process has proposed."""
+        self._spool: Spool = keep_in_memory
         self._committed_digest = b""
         self._record_for_readers: ControlRecord | None = None
         self.download = CatalogDownload(retry_seconds, send)
@@ -125,6 +127,9 @@ class Proposer:
 
     def set_storage_set(self, storage_set: StorageSet) -> None:
         self.storage_set = storage_set
+
+    def set_spool(self, spool: Spool) -> None:
+        self._spool = spool
 
     def handle_content(self, content: RecordContent) -> None:
         if self.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING):
@@ -226,7 +231,8 @@ class Proposer:
             raise RuntimeError(f"propose called in phase={self.phase} or during a write")
         version = Version(self.generation, self.committed.version.sequence + 1)
         record, previous = replace(record, version=version), self.catalog
-        self.catalog = build_catalog(record, previous)
+        self.catalog = build_catalog(record, previous, self._spool)
+        record = record.replace_index(checkpoints=self.catalog.checkpoints)
         self._start_write(record, nodes)
         if self.catalog is previous:
             self._release_write(nodes, self._is_catalog_durable(record, self.storage_set, nodes))
@@ -301,7 +307,7 @@ class Proposer:
             if self.has_quorum(record, acceptors):
                 self.committed, self.pending = record, None
                 self._committed_digest = self.catalog.digest
-                is_small = sum(map(len, self.catalog.files.values())) <= BATCH_BYTES
+                is_small = self.catalog.can_be_inlined(BATCH_BYTES)
                 self._record_for_readers = record if is_small else self.known
                 self._confirmable = {
                     key: self._confirmable.get(key, record.version) for key in self._confirming
@@ -375,7 +381,7 @@ class Proposer:
             or not self.has_quorum(record, electors)
         ):
             return
-        catalog = self.download.fetch_catalog(now, record, self.catalog, nodes)
+        catalog = self.download.fetch_catalog(now, record, self.catalog, self._spool, nodes)
         self.catalog = catalog or self.catalog
         for probe, process_ids in self._probe_rounds if catalog else ():
             stable_nodes = {

@@ -7,6 +7,7 @@ from typing import Literal
 from stepmark.coordinator.checkpoint.candidates import CandidateChooser, Preferences, SpareStorage
 from stepmark.coordinator.checkpoint.holder_groups import HolderGroups
 from stepmark.protocol.agent import Holder, Placement
+from stepmark.quorum.fragment_batches import Layout
 from stepmark.quorum.identities import find_successors
 from stepmark.quorum.messages import StorageReport
 from stepmark.quorum.proposer import LiveNodes
@@ -64,7 +65,9 @@ class StorageMap:
             "confirmed": self._confirmed,
             "readable": self._readable,
         }
+        self._has_distinct_domains = count_domains(nodes.values()) == len(nodes)
         self._damaged_keys = {key for _, key in self._unavailable}
+        self._intact_layouts: dict[Layout, bool] = {}
         self._loss_counts: dict[tuple[object, ...], tuple[int, int]] = {}
         reliable = self._writable.difference(unreliable_nodes)
         if self._count_fragments(reliable) > parity_count:
@@ -162,6 +165,20 @@ class StorageMap:
         node_count, domain_count = self._count_losses(stored, "usable", assumed_live)
         return node_count >= self.parity_count and domain_count >= self.tolerance.domain_loss_count
 
+    def is_intact(self, stored: StoredObject) -> bool:
+        """Whether stored has full redundancy, and every fragment is on a confirmed node.
+
+        All such objects with equal holders have the same redundancy, and need no repair.
+        """
+        if stored.key in self._damaged_keys:
+            return False
+        if (is_intact := self._intact_layouts.get((stored.data_count, stored.holders))) is None:
+            is_intact = self._confirmed.issuperset(stored.holders) and (
+                self.has_full_redundancy(stored)
+            )
+            self._intact_layouts[stored.data_count, stored.holders] = is_intact
+        return is_intact
+
     def _count_losses(
         self, stored: StoredObject, state: _NodeState, assumed_live: Collection[int] = ()
     ) -> tuple[int, int]:
@@ -173,6 +190,10 @@ class StorageMap:
         layout = (stored.holders, stored.data_count, damaged_key, state, frozenset(assumed_live))
         if (counts := self._loss_counts.get(layout)) is None:
             node_ids = self._nodes_by_state[state]
+            is_assumed = assumed_live and not set(assumed_live).isdisjoint(stored.holders)
+            if self._has_distinct_domains and not (damaged_key or is_assumed):
+                count = len(node_ids.intersection(stored.holders)) - stored.data_count
+                return self._loss_counts.setdefault(layout, (count, count))
             domains = [
                 self._nodes[node].info.failure_domain if node in self._nodes else str(node)
                 for node in stored.holders
@@ -198,6 +219,27 @@ class StorageMap:
     def is_lost(self, stored: StoredObject) -> bool:
         """Whether too few fragments remain, even if every unreachable holder returns."""
         return sum((n, stored.key) not in self._missing for n in stored.holders) < stored.data_count
+
+    def list_recoverable_holders(self, record: ControlRecord) -> set[int]:
+        """Return the holders of the objects that are not lost. It decodes few old manifests."""
+        damaged_nodes = {node for node, _ in self._missing}
+        doubtful_sets = {
+            layouts
+            for layouts in {checkpoint.object_summary.layouts for checkpoint in record.checkpoints}
+            if damaged_nodes and any(len({*h} - damaged_nodes) < count for count, h in layouts)
+        }
+        damaged_attempts = {key[:2] for _, key in self._missing}
+        node_sets, objects = set(), list(record.iterate_output_objects())
+        for checkpoint in record.checkpoints:
+            summary = checkpoint.object_summary
+            if summary.layouts in doubtful_sets and damaged_attempts & summary.attempts:
+                objects += checkpoint.list_objects()
+            else:
+                node_sets.add(summary.node_ids)
+        holders = {
+            s.holders for s in objects if not (s.key in self._damaged_keys and self.is_lost(s))
+        }
+        return set[int]().union(*node_sets, *holders)
 
     def may_be_readable(self, record: ControlRecord, stored: StoredObject) -> bool:
         holders = self.resolve_holders(record, stored.holders)

@@ -60,7 +60,8 @@ def choose_repair_scope(
 
 
 def _collect_layouts(checkpoints: Iterable[Checkpoint]) -> set[tuple[int, tuple[int, ...]]]:
-    return set().union(*(checkpoint.object_summary.layouts for checkpoint in checkpoints))
+    """Spooled checkpoints with equal layouts share one set."""
+    return set().union(*{checkpoint.object_summary.layouts for checkpoint in checkpoints})
 
 
 def _create_sample(data_count: int, holders: tuple[int, ...]) -> StoredObject:

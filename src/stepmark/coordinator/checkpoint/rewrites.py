@@ -109,11 +109,15 @@ class Rewrites:
         self._scheduler.retain_items(objects)
         for key in self._damage_counts.keys() - self._live_keys:
             del self._damage_counts[key]
+        objects = _omit_intact_duplicates(objects.values(), storage)
         redundancies = {key: storage.get_reported_redundancy(s) for key, s in objects.items()}
         lost_output = {
-            stored.key
-            for stored in record.iterate_output_objects()
-            if redundancies[stored.key] < 0 and stored.holders and storage.is_lost(stored)
+            key
+            for key, stored in objects.items()
+            if key.kind == "output"
+            and redundancies[key] < 0
+            and stored.holders
+            and storage.is_lost(stored)
         }
         ignored = {key for key in lost_output if is_loss_accepted(self._context, record, key)}
         counted = [r for key, r in redundancies.items() if key not in ignored]
@@ -294,6 +298,19 @@ class Rewrites:
         return process_id in self._successful_agents or (
             have_all_failed and len(agents) >= record.world_size
         )
+
+
+def _omit_intact_duplicates(
+    objects: Iterable[StoredObject], storage: StorageMap
+) -> dict[ObjectKey, StoredObject]:
+    """Keep one of the intact objects with equal holders, and all other objects."""
+    kept, samples = {}, {}
+    for stored in objects:
+        if storage.is_intact(stored):
+            samples[stored.data_count, stored.holders] = stored
+        else:
+            kept[stored.key] = stored
+    return kept | {stored.key: stored for stored in samples.values()}
 
 
 def _sort_by_urgency(

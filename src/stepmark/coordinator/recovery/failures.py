@@ -226,7 +226,8 @@ class FailureDetector:
             group_wait = reports[0].stalled_seconds
         group_wait = min(group_wait, now - self._store_outage_time)
         lagging, suspected, overdue, repeated_wait = [], [], [], 0.0
-        for rank, report in enumerate(reports):
+        is_quiet = group_wait < minimum_delay and not history.counts
+        for rank, report in self._list_stalled_ranks(reports, is_quiet):
             # Every rank moved at the rollback point, which may be newer than its progress sample.
             progress, stalled_seconds = report.progress, min(report.stalled_seconds, redo_seconds)
             if stalled_seconds < minimum_delay or _is_blocked(report):
@@ -262,6 +263,17 @@ class FailureDetector:
             f"at step {first.progress.step}"
         )
         return FailureDiagnosis("straggler", tuple(overdue), message)
+
+    def _list_stalled_ranks(
+        self, reports: list[AgentReport], is_quiet: bool
+    ) -> list[tuple[int, AgentReport]]:
+        """is_quiet: no rank has been waited for, so a long step alone is no delay."""
+        limit = ALL_RANKS_TIMEOUT_SECONDS if is_quiet else 0.0
+        return [
+            (rank, report)
+            for rank, report in enumerate(reports)
+            if report.stalled_seconds >= limit or report.progress.suspended
+        ]
 
     def _get_compute_seconds(self, report: AgentReport, delay: float) -> float:
         """Return the part of delay that counts as the rank's own work, and not as a stall."""

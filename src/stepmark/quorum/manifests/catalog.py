@@ -5,7 +5,7 @@ The *resolved* form has all checkpoints and outputs. Leaders, readers and archiv
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -18,7 +18,6 @@ from stepmark.quorum.manifests.files import (
     CatalogFile,
     Chain,
     Outputs,
-    compute_file_digest,
     decode_checkpoint_chain,
     decode_output_chain,
     encode_manifest,
@@ -26,10 +25,21 @@ from stepmark.quorum.manifests.files import (
     encode_output_overlay,
     encode_repair_overlay,
 )
+from stepmark.quorum.manifests.spooled import (
+    FileContent,
+    FileContents,
+    Spool,
+    copy_summary,
+    is_spooled,
+    spool_checkpoint,
+)
 from stepmark.quorum.record import CatalogReference, Checkpoint, ControlRecord
 
 MIN_OVERLAID_BYTES = 4096
 """A smaller file is written again, because its overlay would take a disk block too."""
+MAX_DECODED_PARTS = 16_384
+MIN_DECODED_CHECKPOINTS = 3
+"""A leader spools the checkpoints that are older than the newest ones within both limits."""
 StateT = TypeVar("StateT")
 
 
@@ -37,8 +47,7 @@ StateT = TypeVar("StateT")
 class _Layer(Generic[StateT]):
     """One file of a chain, and what the chain holds up to that file."""
 
-    digest: bytes
-    content: bytes
+    file: FileContent
     state: StateT
 
 
@@ -48,11 +57,14 @@ class Catalog:
 
     digest: bytes = b""
     """Empty if there are no files."""
-    files: Mapping[bytes, bytes] = field(default_factory=dict)
+    files: FileContents = field(default_factory=FileContents)
     checkpoints: tuple[Checkpoint, ...] = ()
     outputs: Outputs = field(default_factory=dict)
     checkpoint_chains: Sequence[list[_Layer[Checkpoint]]] = ()
     output_chains: Sequence[list[_Layer[Outputs]]] = ()
+
+    def can_be_inlined(self, max_bytes: int) -> bool:
+        return self.files.size <= max_bytes and not any(map(is_spooled, self.checkpoints))
 
     def resolve_record(self, record: ControlRecord) -> ControlRecord:
         if record.catalog is None:
@@ -74,8 +86,11 @@ class Catalog:
 EMPTY_CATALOG = Catalog()
 
 
-def build_catalog(record: ControlRecord, previous: Catalog) -> Catalog:
-    """Return the catalog of a resolved record. It reuses the files of previous, or is previous."""
+def build_catalog(record: ControlRecord, previous: Catalog, spool: Spool | None = None) -> Catalog:
+    """Return the catalog of a resolved record. It reuses the files of previous, or is previous.
+
+    With a spool, the caller should replace the record's checkpoints by the catalog's equal ones.
+    """
     if (record.checkpoints, record.outputs) == (previous.checkpoints, previous.outputs):
         return previous
     by_step = {layers[0].state.step: layers for layers in previous.checkpoint_chains}
@@ -98,29 +113,30 @@ def build_catalog(record: ControlRecord, previous: Catalog) -> Catalog:
         _update_layers(by_group.get(group, []), outputs, encode_output_index, encode_output_overlay)
         for group, outputs in groups.items()
     ]
-    entries = _list_entries(checkpoint_chains, record.checkpoints)
-    content = encode_envelope(
-        CatalogFile(record.version, entries, tuple(map(_get_chain, output_chains)))
-    )
-    digest = compute_file_digest(content)
-    files = {digest: content} | _collect_files(output_chains) | _collect_files(checkpoint_chains)
-    return Catalog(
-        digest, files, record.checkpoints, record.outputs, checkpoint_chains, output_chains
-    )
+    checkpoints = list(record.checkpoints)
+    for index in range(_count_old_checkpoints(len(checkpoints), record.world_size)):
+        checkpoint_chains[index], checkpoints[index] = _spool_chain(
+            checkpoint_chains[index], checkpoints[index], spool
+        )
+    entries = _list_entries(checkpoint_chains, checkpoints)
+    catalog = CatalogFile(record.version, entries, tuple(map(_get_chain, output_chains)))
+    file = FileContent(encode_envelope(catalog))
+    return _create_catalog(file, checkpoints, record.outputs, checkpoint_chains, output_chains)
 
 
 class CatalogLoader:
     """Decodes each chain once, as soon as its files have arrived."""
 
-    def __init__(self, previous: Catalog = EMPTY_CATALOG) -> None:
+    def __init__(self, previous: Catalog = EMPTY_CATALOG, spool: Spool | None = None) -> None:
         self.missing_digests: list[bytes] = []
         """Of the last load_catalog. Without the catalog's own file, only that is known."""
+        self._spool = spool
         self._retain_catalog(previous)
 
     def add_files(self, contents: Iterable[bytes]) -> bool:
         """Keep those that were missing, and return whether there are any."""
         missing = set(self.missing_digests) - self._files.keys()
-        files = {digest: c for c in contents if (digest := compute_file_digest(c)) in missing}
+        files = {file.digest: file for file in map(FileContent, contents) if file.digest in missing}
         self._files |= files
         return bool(files)
 
@@ -129,9 +145,13 @@ class CatalogLoader:
         self.missing_digests = [] if digest in self._files else [digest]
         if digest == self._catalog.digest or self.missing_digests:
             return None if self.missing_digests else self._catalog
-        catalog = decode_envelope(self._files[digest], CatalogFile)
+        catalog = decode_envelope(self._files[digest].read_bytes(), CatalogFile)
         self.missing_digests = [name for name in catalog.list_digests() if name not in self._files]
-        checkpoints = [self._load_checkpoint(entry) for entry in catalog.checkpoints]
+        count = len(catalog.checkpoints)
+        checkpoints = [
+            self._load_checkpoint(entry, count - index)
+            for index, entry in enumerate(catalog.checkpoints)
+        ]
         if self.missing_digests:
             return None
         checkpoint_chains = [self._checkpoint_chains[entry.chain] for entry in catalog.checkpoints]
@@ -140,11 +160,9 @@ class CatalogLoader:
             for chain in catalog.outputs
         ]
         outputs = {rank: s for layers in output_chains for rank, s in layers[-1].state.items()}
-        files = {digest: self._files[digest]}
-        files |= _collect_files(output_chains) | _collect_files(checkpoint_chains)
-        complete = tuple(filter(None, checkpoints))
+        file, complete = self._files[digest], list(filter(None, checkpoints))
         self._retain_catalog(
-            Catalog(digest, files, complete, outputs, checkpoint_chains, output_chains)
+            _create_catalog(file, complete, outputs, checkpoint_chains, output_chains)
         )
         return self._catalog
 
@@ -153,26 +171,61 @@ class CatalogLoader:
 
     def _retain_catalog(self, catalog: Catalog) -> None:
         """Release whatever catalog does not name."""
-        self._catalog, self._files = catalog, dict(catalog.files)
+        self._catalog, self._files = catalog, dict(catalog.files.files)
         self._output_chains = {_get_chain(layers): layers for layers in catalog.output_chains}
         self._checkpoint_chains = {_get_chain(each): each for each in catalog.checkpoint_chains}
         entries = _list_entries(catalog.checkpoint_chains, catalog.checkpoints)
         self._checkpoints = dict(zip(entries, catalog.checkpoints, strict=True))
 
-    def _load_checkpoint(self, entry: CatalogEntry) -> Checkpoint | None:
+    def _load_checkpoint(self, entry: CatalogEntry, recent_count: int) -> Checkpoint | None:
+        """recent_count is the number of checkpoints from this one to the newest."""
         chain, chains = entry.chain, self._checkpoint_chains
         if entry not in self._checkpoints and all(digest in self._files for digest in chain):
             chains[chain] = chains.get(chain) or self._decode_layers(chain, decode_checkpoint_chain)
-            self._checkpoints[entry] = replace(
+            checkpoint = replace(
                 chains[chain][-1].state, pinned=entry.pinned, is_milestone=entry.is_milestone
             )
+            if _count_old_checkpoints(recent_count, len(checkpoint.parts)):
+                chains[chain], checkpoint = _spool_chain(chains[chain], checkpoint, self._spool)
+            self._checkpoints[entry] = checkpoint
         return self._checkpoints.get(entry)
 
     def _decode_layers(
         self, chain: Chain, decode_chain: Callable[[Sequence[bytes]], list[StateT]]
     ) -> list[_Layer[StateT]]:
-        contents = [self._files[digest] for digest in chain]
-        return list(map(_Layer, chain, contents, decode_chain(contents)))
+        files = [self._files[digest] for digest in chain]
+        return list(map(_Layer, files, decode_chain([file.read_bytes() for file in files])))
+
+
+def _create_catalog(
+    file: FileContent,
+    checkpoints: Sequence[Checkpoint],
+    outputs: Outputs,
+    checkpoint_chains: Sequence[list[_Layer[Checkpoint]]],
+    output_chains: Sequence[list[_Layer[Outputs]]],
+) -> Catalog:
+    files = FileContents([file, *_list_files(output_chains), *_list_files(checkpoint_chains)])
+    return Catalog(file.digest, files, (*checkpoints,), outputs, checkpoint_chains, output_chains)
+
+
+def _count_old_checkpoints(count: int, world_size: int) -> int:
+    return max(0, count - max(MIN_DECODED_CHECKPOINTS, MAX_DECODED_PARTS // max(1, world_size)))
+
+
+def _spool_chain(
+    layers: list[_Layer[Checkpoint]], checkpoint: Checkpoint, spool: Spool | None
+) -> tuple[list[_Layer[Checkpoint]], Checkpoint]:
+    """checkpoint is the last layer's state, with its flags."""
+    if spool is None or (is_spooled(checkpoint) and checkpoint.parts is layers[-1].state.parts):
+        return layers, checkpoint
+    files = tuple(layer.file for layer in layers)
+    layers = [
+        _Layer(layer.file, spool_checkpoint(layer.state, files[:count], spool))
+        for count, layer in enumerate(layers, 1)
+    ]
+    spooled = replace(checkpoint, parts=layers[-1].state.parts)
+    copy_summary(checkpoint, spooled)
+    return layers, spooled
 
 
 def _list_entries(
@@ -194,18 +247,17 @@ def _update_layers(
     if layers and layers[-1].state == state:
         return layers
     while layers:
-        size = len(layers[-1].content)
+        size = layers[-1].file.size
         content = encode_overlay(layers[-1].state, state) if size >= MIN_OVERLAID_BYTES else None
         if content and 2 * len(content) < size:
-            return [*layers, _Layer(compute_file_digest(content), content, state)]
+            return [*layers, _Layer(FileContent(content), state)]
         layers = layers[:-1]
-    content = encode_base(state)
-    return [_Layer(compute_file_digest(content), content, state)]
+    return [_Layer(FileContent(encode_base(state)), state)]
 
 
 def _get_chain(layers: list[_Layer[StateT]]) -> Chain:
-    return tuple(layer.digest for layer in layers)
+    return tuple(layer.file.digest for layer in layers)
 
 
-def _collect_files(chains: Sequence[list[_Layer[StateT]]]) -> dict[bytes, bytes]:
-    return {layer.digest: layer.content for layers in chains for layer in layers}
+def _list_files(chains: Sequence[list[_Layer[StateT]]]) -> list[FileContent]:
+    return [layer.file for layers in chains for layer in layers]

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Mapping
 
 from stepmark.quorum.manifests.catalog import EMPTY_CATALOG, Catalog, CatalogLoader
+from stepmark.quorum.manifests.spooled import Spool
 from stepmark.quorum.messages import ManifestContents, ReadManifests, StorageReport
 from stepmark.quorum.record import ControlRecord
 
@@ -35,12 +36,13 @@ class CatalogDownload:
         now: float,
         record: ControlRecord,
         previous: Catalog,
+        spool: Spool,
         nodes: Mapping[int, StorageReport],
     ) -> Catalog | None:
         """Return the catalog of record, or request the files that previous lacks."""
         if record.catalog is None:
             return EMPTY_CATALOG
-        digest, loader = record.catalog.digest, self._loader or CatalogLoader(previous)
+        digest, loader = record.catalog.digest, self._loader or CatalogLoader(previous, spool)
         catalog = loader.load_catalog(digest)
         self._loader = None if catalog else loader
         for checkpoint in loader.list_decoded_checkpoints():

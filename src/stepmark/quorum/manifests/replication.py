@@ -76,10 +76,10 @@ class ManifestReplication:
         nodes: Mapping[int, StorageReport],
     ) -> None:
         contents, size = [], 0
-        for digest, content in catalog.files.items():
-            if digest not in previous.files and size + len(content) <= MAX_PUSHED_BYTES:
-                contents.append(content)
-                size += len(content)
+        for digest, file in catalog.files.files.items():
+            if digest not in previous.files and size + file.size <= MAX_PUSHED_BYTES:
+                contents.append(file.read_bytes())
+                size += file.size
         offer = CatalogOffer(record.version, catalog.digest)
         write = WriteManifests(record.job_id, offer, tuple(contents))
         send_through_tree(self._send, write, nodes.values())
