@@ -32,6 +32,7 @@ def test_write_reaches_each_node_once_and_no_sender_makes_many_copies(size, copy
     send_through_tree(lambda *delivery: deliveries.append(delivery), write, reports)
     assert len(deliveries) == copy_count
     for _, message in deliveries:
-        assert len(relays := _list_relays(message)) <= copy_count
+        relays = _list_relays(message)
+        assert len(relays) <= copy_count
         deliveries += ((relay.address, relay.message) for relay in relays)
     assert sorted(address for address, _ in deliveries) == sorted(addresses)
