@@ -76,19 +76,22 @@ class ObjectSummary(NamedTuple):
     layouts: frozenset[tuple[int, tuple[int, ...]]]
     """Each distinct pair of data_count and holders."""
     node_ids: frozenset[int]
-    stored_bytes: int
+    bytes_by_attempt: dict[tuple[int, int], int]
     """With parity."""
+
+    @property
+    def stored_bytes(self) -> int:
+        return sum(self.bytes_by_attempt.values())
 
 
 def summarize_objects(objects: Iterable[StoredObject]) -> ObjectSummary:
-    distinct = set(objects)
-    layouts = frozenset((stored.data_count, stored.holders) for stored in distinct)
-    return ObjectSummary(
-        frozenset((stored.key.generation, stored.key.attempt) for stored in distinct),
-        layouts,
-        frozenset(node for _, holders in layouts for node in holders),
-        sum(o.size * len(o.holders) // o.data_count for o in distinct if o.holders),
-    )
+    layouts, sizes = set(), dict[tuple[int, int], int]()
+    for stored in {stored.key: stored for stored in objects}.values():
+        layouts.add((stored.data_count, stored.holders))
+        size = stored.size * len(stored.holders) // stored.data_count if stored.holders else 0
+        sizes[stored.key[:2]] = sizes.get(stored.key[:2], 0) + size
+    node_ids = frozenset[int]().union(*(holders for _, holders in layouts))
+    return ObjectSummary(frozenset(sizes), frozenset(layouts), node_ids, sizes)
 
 
 class Share(Struct, frozen=True, array_like=True):

@@ -32,8 +32,8 @@ def choose_repair_scope(
     if not (older := record.checkpoints[:-newest_count]):
         return RepairScope(record.checkpoints, [])
     damage = [(n, k) for n, r in nodes.items() for k in (*r.missing_keys, *r.unreadable_keys)]
-    damaged_attempts = {key[:2] for _, key in damage}
-    tracked_attempts = {key[:2] for key in tracked_keys}
+    damaged_attempts = {key[:2] for _, key in damage if key.kind != "output"}
+    tracked_attempts = {key[:2] for key in tracked_keys if key.kind != "output"}
     layouts = _collect_layouts(older)
     weak_layouts = {layout for layout in layouts if is_repairable(_create_sample(*layout))}
     chosen, omitted_with_damage, part_count = [], [], 0

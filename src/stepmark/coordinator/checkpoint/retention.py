@@ -1,6 +1,5 @@
 """Decides which checkpoints stay in the control record."""
 
-from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
@@ -53,15 +52,15 @@ def count_stored_bytes(objects: Iterable[StoredObject]) -> int:
 
 
 def _count_checkpoint_bytes(checkpoints: Sequence[Checkpoint]) -> int:
-    """Only the checkpoints that have an attempt in common may share objects."""
-    counts = Counter(attempt for c in checkpoints for attempt in c.object_summary.attempts)
-    size, objects = 0, []
+    """Of the checkpoints that reuse an attempt's objects, only the one with the most bytes counts.
+
+    The result is too low if they reuse different ones. An exact one would decode every manifest.
+    """
+    sizes: dict[tuple[int, int], int] = {}
     for checkpoint in checkpoints:
-        if all(counts[attempt] == 1 for attempt in checkpoint.object_summary.attempts):
-            size += checkpoint.object_summary.stored_bytes
-        else:
-            objects += checkpoint.list_objects()
-    return size + count_stored_bytes(objects)
+        for attempt, size in checkpoint.object_summary.bytes_by_attempt.items():
+            sizes[attempt] = max(size, sizes.get(attempt, 0))
+    return sum(sizes.values())
 
 
 def _has_capacity(context: CoordinatorContext, record: ControlRecord, added: Checkpoint) -> bool:
