@@ -125,7 +125,7 @@ class Rewrites:
         self.redundancy = min(counted, default=None)
         newest = record.replace_index(checkpoints=record.checkpoints[-1:])
         self.lacks_fragments = (self.redundancy or 0) < 0 and any(
-            stored.holders and redundancies[stored.key] < 0 and stored.key not in ignored
+            stored.holders and redundancies.get(stored.key, 0) < 0 and stored.key not in ignored
             for stored in newest.iterate_objects()
         )
         self.import_count = sum(not stored.holders for stored in objects.values())
