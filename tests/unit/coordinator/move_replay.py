@@ -87,6 +87,7 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
         step=0,
         step_count=step_count,
         is_running=True,
+        extra_agent_names=(),
         requirements=LaunchRequirements(LaunchOptions(), {}),
         assignments=machines,
         checkpoints=SimpleNamespace(last_error=""),
