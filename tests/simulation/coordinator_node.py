@@ -16,10 +16,11 @@ class CoordinatorNode(Node):
         config = cluster.config
         if not host.has_target:
             config = JobConfig(failure_timeout=config.failure_timeout)
-        priority = host.seed_addresses.index(self.info.address)
+        join = host.join_addresses or host.seed_addresses
+        priority = join.index(self.info.address) if self.info.address in join else None
         rng = random.Random(self.info.process_id)
         self.machine = CoordinatorMachine(
-            self.info, config, priority, rng, coordinator_count=len(host.seed_addresses)
+            self.info, config, priority, rng, coordinator_count=len(join), join_addresses=join
         )
         if cluster.settings.has_gated_uploads:
             self.machine.context.measurements.upload_modes = RandomUploadModes(cluster, rng)

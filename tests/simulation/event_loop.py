@@ -65,6 +65,8 @@ class Host:
     parent: "Host | None" = None
     """This host models only the extra agent of parent, whose name and network it shares."""
     failure_domain: str | None = None
+    join_addresses: tuple[tuple[str, int], ...] | None = None
+    """Set if a simulated launcher runs the host's coordinator, and updates seed_addresses."""
 
     def get_domain(self) -> str:
         return self.failure_domain or self.name

@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from stepmark.protocol.config import digest_join_list
 from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.packing import format_extra_agent_name
 from stepmark.quorum.messages import NodeInfo
@@ -13,7 +14,7 @@ from tests.simulation.event_loop import EventLoop, Host, Process
 if TYPE_CHECKING:
     from tests.simulation.cluster import Cluster
 
-PORTS = {"storage": 1, "coordinator": 2, "agent": 3, "witness": 4}
+PORTS = {"storage": 1, "coordinator": 2, "agent": 3, "witness": 4, "launcher": 9}
 EXTRA_AGENT_PORT = 5
 MessageFilter = Callable[["Node", "Node", object], object]
 """Called with the source, the target and the message. A true result drops the message."""
@@ -71,6 +72,8 @@ class Node(Process, ABC):
             failure_domain=host.get_domain(),
             address=(host.name, EXTRA_AGENT_PORT if host.parent else PORTS[role]),
             has_target=host.has_target,
+            join_digest=digest_join_list(host.join_addresses) if host.join_addresses else 0,
+            coordinator_address=host.join_addresses and (host.name, PORTS["coordinator"]),
         )
         self.coordinator_addresses = host.seed_addresses
         self.network.nodes_by_address[self.info.address] = self

@@ -19,8 +19,10 @@ from tests.simulation.late_damage import LateDamage
 from tests.simulation.loss_faults import LossFaults, draw_fleet
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
 from tests.simulation.manifest_faults import ManifestFaults
+from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
 from tests.simulation.packing_model import add_random_packing
+from tests.simulation.replacement_faults import ReplacementFaults, draw_replacement_settings
 from tests.simulation.tolerance import can_lose_fragments, can_lose_manifests, keeps_quorum
 
 FAULT_SECONDS = 10.0
@@ -54,6 +56,8 @@ MANIFEST_SEEDS = range(47_000_000, 48_000_000)
 """These seeds also withhold and damage manifest files. The odd ones have uneven domains."""
 PACKING_SEEDS = range(73_000_000, 74_000_000)
 """With these seeds, most machines start an extra agent when the job has no spare."""
+REPLACEMENT_SEEDS = range(97_000_000, 98_000_000)
+"""With these seeds, coordinators move: all are lost at once, and every machine is replaced."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -152,6 +156,10 @@ def create_faulty_cluster(seed: int) -> Cluster:
         NoticeFaults(cluster, rng)
         if rng.random() < 0.6:
             add_random_packing(cluster, rng)
+        return cluster
+    if seed in REPLACEMENT_SEEDS:
+        cluster = MovingCluster(draw_replacement_settings(settings, rng), seed)
+        ReplacementFaults(cluster, rng, RandomFaults(cluster, rng).can_lose_disk)
         return cluster
     if seed in LOSS_SEEDS:
         settings, sizes = draw_fleet(settings, rng)
@@ -283,7 +291,7 @@ class RandomFaults:
 
     def wipe_disk(self, host: Host | None = None) -> None:
         host = host or self._draw_storage_host()
-        if self._can_lose(host):
+        if self.can_lose_disk(host):
             self._cluster.replace_disk(host)
             self._cluster.log_event("faults", "disk_wiped", host=host.name)
             self._undo_later(self._cluster.start, host)
@@ -404,7 +412,7 @@ class RandomFaults:
     def has_old_image(self) -> bool:
         return self._rolled_back is not None
 
-    def _can_lose(self, host: Host) -> bool:
+    def can_lose_disk(self, host: Host) -> bool:
         return (
             host is not self._rolled_back
             and keeps_quorum(self._cluster, host.disk, self.has_old_image())
@@ -419,7 +427,7 @@ class RandomFaults:
         return (
             cluster.checker.newest is not None
             and all(any(name in remaining for name, _ in h.seed_addresses) for h in cluster.hosts)
-            and (host.disk is None or self._can_lose(host))
+            and (host.disk is None or self.can_lose_disk(host))
         )
 
     def _run_operator(self) -> None:

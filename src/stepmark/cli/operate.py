@@ -194,6 +194,8 @@ def _describe_shortage(status: JobStatus, machine: str) -> str | None:
     ]
     tolerance = Tolerance(status.parity_count, status.fragments_per_domain)
     shortages = find_shortages(remaining, status.workers, tolerance, MINIMUM_VOTERS)
+    if status.appointed_coordinators:  # The leader appoints one of the remaining machines.
+        shortages.pop("coordinator", None)
     for node in status.nodes:
         if node.machine == machine and (shortage := shortages.get(node.role)):
             return f"without {machine}, {shortage}"

@@ -99,7 +99,8 @@ def run_machine(
     token_file: Path | None,
     run_dir: RunDirectory,
     join: Annotated[
-        str, Option(help="HOST[:PORT],... The first --coordinators of them run a coordinator.")
+        str,
+        Option(help="HOST[:PORT],... Any machines of the job. A new job starts on the first ones."),
     ],
     target: Annotated[
         str | None, Argument(help=f"{TARGET_HELP} Without it, only serve the stored job.")
@@ -130,7 +131,7 @@ def run_machine(
         Option(
             min=1,
             max=MAX_COORDINATORS,
-            help="How many entries of --join run a coordinator.",
+            help="How many machines run a coordinator, at first those of --join.",
             rich_help_panel=CLUSTER,
         ),
     ] = 3,
@@ -190,12 +191,14 @@ def run_machine(
         workers=workers if target else 0,
         pack_ranks=pack_ranks,
         storage_nodes=storage_nodes or max(MINIMUM_VOTERS, workers // max(1, agents)),
+        coordinator_count=coordinators,
         create=may_create and (create or job.archive_url is not None),
     )
     host = parse_host(host or socket.gethostname())
     run_dir = Path(str(run_dir).replace("{host}", host))
+    entries = parse_hosts(join, port)
     options = MachineOptions(
-        parse_hosts(join, port)[:coordinators],
+        entries[:coordinators],
         token_file,
         credentials,
         host,
@@ -204,6 +207,7 @@ def run_machine(
         storage,
         failure_domain,
         parse_host(bind),
+        other_entries=entries[coordinators:],
     )
     with ExitStack() as resources:
         _launch_job(plan_machine(resources, run_dir, job, options), keep_serving or target is None)

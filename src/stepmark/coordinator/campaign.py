@@ -15,6 +15,7 @@ from stepmark.protocol.archive import create_origin_state
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import LossCause
 from stepmark.protocol.text import describe_disk_errors, join_names
+from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import (
     NO_VERSION,
@@ -31,13 +32,15 @@ BARE_MAJORITY_ADVICE = (
     "if no disk was restored from an older copy, rerun with --accept-bare-majority"
 )
 NEW_JOB_ADVICE = "For a new job, empty the --dir of every machine"
+ANNOUNCEMENT_TIMEOUTS = 0.5
+"""A host of --join hears of a job that has moved within this many failure timeouts."""
 
 
 class Campaign:
     def __init__(
         self,
-        coordinator_id: int,
-        priority: int,
+        info: NodeInfo,
+        priority: int | None,
         config: JobConfig,
         registry: Registry,
         proposer: Proposer,
@@ -48,13 +51,13 @@ class Campaign:
     ) -> None:
         """The coordinator of priority 0 starts an election first. No other creates a job.
 
-        coordinator_count is the number that --join names. archive_error is why the archive of
-        --from-archive could not be read.
+        priority is None for a machine that is not among the coordinator_count first hosts of
+        --join. archive_error is why the archive of --from-archive could not be read.
         """
         self.message = "waiting for storage nodes"
         self.unrecoverable = UnrecoverableState(registry, config.failure_timeout)
         self.created_job_id = 0
-        self._id = coordinator_id
+        self._info, self._id = info, info.process_id
         self._priority = priority
         self._coordinator_count = coordinator_count
         self._config = config
@@ -88,7 +91,8 @@ class Campaign:
         elif proposer.phase is ProposerPhase.STANDBY:
             self.message = "standing by"
         if proposer.phase is not ProposerPhase.STANDBY:
-            self.message = self.describe_missing_quorum() or "electing a leader"
+            activity = "starting a generation" if proposer.is_incumbent else "electing a leader"
+            self.message = self.describe_missing_quorum() or activity
         has_creator = any(report.may_create for report in registry.coordinators.values())
         self.unrecoverable.observe_problem(now, problem, bool(registry.job_id) or not has_creator)
         self._may_create &= not self.unrecoverable.message
@@ -185,7 +189,7 @@ class Campaign:
             witnesses := self._list_witnesses_with_record()
         ):
             return self._find_lost_voters(now, witnesses)
-        elif (problem := self._prepare_creation(storage)) or not self._proposer.known:
+        elif (problem := self._prepare_creation(now, storage)) or not self._proposer.known:
             return problem
         record = self._proposer.fetch_highest_record(now, nodes)
         if record is None:
@@ -199,12 +203,23 @@ class Campaign:
             failed_count = max(0, highest - record.version.generation)
             retry_intervals = compute_backoff_seconds(1, failed_count, factor=4, max_exponent=2)
             backoff = self._rng.uniform(0, retry_intervals - 1)
-            start_time = now + (self._priority / 3 + backoff) * self._config.retry_seconds
+            start_time = (
+                now + (self._get_election_index() / 3 + backoff) * self._config.retry_seconds
+            )
         if now < start_time:
             self._start_time = start_time
         else:
             self._start_generation(nodes)
         return None
+
+    def _get_election_index(self) -> int:
+        """The hosts of --join go first. With others, only the live coordinators count."""
+        reports = self._registry.coordinators.values()
+        has_moved = bool(self._info.coordinator_address) and not all(r.is_listed for r in reports)
+        if self._priority is not None and not has_moved:
+            return self._priority
+        own_key = (self._priority is None, self._info.address)
+        return sum((not report.is_listed, report.info.address) < own_key for report in reports)
 
     def _start_generation(self, nodes: LiveNodes) -> None:
         highest = max(report.promised_generation for report in nodes.values())
@@ -230,7 +245,7 @@ class Campaign:
             return None
         return f"{problem}: their data is lost. {NEW_JOB_ADVICE}"
 
-    def _prepare_creation(self, nodes: LiveNodes) -> str | None:
+    def _prepare_creation(self, now: float, nodes: LiveNodes) -> str | None:
         config = self._config
         self._proposer.set_initial_record(None)
         errors = {r.info.name: r.disk_error for r in nodes.values() if r.disk_error}
@@ -254,7 +269,10 @@ class Campaign:
         coordinator_count = 1 + len(self._registry.coordinators)
         is_minority = 2 * coordinator_count < self._coordinator_count  # The others may have a job.
         if self._may_create and not (has_job or is_blocked or is_minority):
-            if self._priority == 0:
+            wait_seconds = ANNOUNCEMENT_TIMEOUTS * config.failure_timeout
+            if self._info.coordinator_address and now < self._registry.start_time + wait_seconds:
+                self.message = "checking that no job exists"
+            elif self._priority == 0:
                 record = self._create_record(founders)
                 self._proposer.set_initial_record(record)
                 self.created_job_id = record.job_id

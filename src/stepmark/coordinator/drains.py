@@ -337,9 +337,11 @@ class Drains:
         launchers = {drain.launcher for drain in drains}
         nodes: list[tuple[Role, NodeInfo]] = [("coordinator", context.info)]
         unusable = set(list_refusals(context, record))
+        nodes += registry.list_expected_nodes()
+        nodes += [("coordinator", info) for _, info in nodes if info.coordinator_address]
         remaining = [
             (role, info.failure_domain)
-            for role, info in nodes + registry.list_expected_nodes()
+            for role, info in nodes
             if _get_launcher(info) not in launchers and info.process_id not in unusable
         ]
         needs_agents &= not process_ids.isdisjoint(registry.agents)

@@ -4,6 +4,7 @@ import dataclasses
 import enum
 from typing import Literal, NamedTuple
 
+from stepmark.coordinator.appointments import Appointments
 from stepmark.coordinator.archive.schedule import ArchiveSchedule
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
@@ -62,7 +63,9 @@ class LeaderServices(NamedTuple):
 
 
 class Leader:
-    def __init__(self, context: CoordinatorContext, services: LeaderServices) -> None:
+    def __init__(
+        self, context: CoordinatorContext, services: LeaderServices, appointments: Appointments
+    ) -> None:
         proposer, history, membership, operations, recorder = services
         assert proposer.committed
         self.record = proposer.committed
@@ -96,7 +99,7 @@ class Leader:
         self._writer = RecordWriter(
             LaunchWriter(context, self.formation),
             IndexWriter(context, self._attempts, self.set_commit, self.rewrites, self.archive),
-            MembershipWriter(membership, self.drains, self.rewrites),
+            MembershipWriter(membership, appointments, self.drains, self.rewrites),
             DiagnosticsWriter(context, recorder, self.moves),
         )
 

@@ -27,7 +27,7 @@ from stepmark.coordinator.scheduling.launches import (
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
 from stepmark.coordinator.term import LeaderTerm
 from stepmark.protocol.agent import AgentReport
-from stepmark.protocol.config import JobConfig
+from stepmark.protocol.config import JobConfig, digest_join_list
 from stepmark.protocol.control import (
     FINAL_STATES,
     Command,
@@ -38,6 +38,7 @@ from stepmark.protocol.control import (
     RecordReply,
 )
 from stepmark.protocol.timeline_builder import add_failure_history
+from stepmark.quorum.coordinators import CoordinatorSet
 from stepmark.quorum.messages import (
     FragmentsConfirmed,
     ManifestContents,
@@ -48,6 +49,7 @@ from stepmark.quorum.messages import (
 )
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import ControlRecord
+from stepmark.transport.sockets import Address
 
 CoordinatorMessage = (
     Report | RecordContent | ReadManifests | ManifestContents | FragmentsConfirmed | Command
@@ -60,12 +62,14 @@ class CoordinatorMachine:
         self,
         info: NodeInfo,
         config: JobConfig,
-        priority: int,
+        priority: int | None,
         rng: random.Random,
         archived: ControlRecord | None = None,
         coordinator_count: int = 1,
         archive_error: str = "",
+        join_addresses: tuple[Address, ...] = (),
     ) -> None:
+        """priority is the index of this machine in join_addresses, if it is one of them."""
         self.registry = Registry(config.failure_timeout)
         if info.job_id:
             self.registry.bind_job(info.job_id)
@@ -75,7 +79,7 @@ class CoordinatorMachine:
             info.process_id, config.retry_seconds, context.send, config.accept_bare_majority
         )
         self._campaign = Campaign(
-            info.process_id,
+            info,
             priority,
             config,
             self.registry,
@@ -94,6 +98,7 @@ class CoordinatorMachine:
         self._announcement_time = 0.0
         self._report_count = 0
         self._coordinator_count = coordinator_count
+        self._join_addresses = () if priority is None else join_addresses
         self._handover = Handover(context, self._operations)
         self._services = LeaderServices(
             self.proposer, FailureHistory(), self.membership, self._operations, self._recorder
@@ -186,7 +191,7 @@ class CoordinatorMachine:
         """Return the heartbeat for the other coordinators."""
         self._report_count += 1
         has_quorum = self._clock is not None and self._has_quorum(self._clock)
-        registry = self.registry
+        registry, join_addresses = self.registry, self._get_recorded_coordinators().join_addresses
         return CoordinatorReport(
             self.context.info,
             self._report_count,
@@ -196,7 +201,15 @@ class CoordinatorMachine:
             self._campaign.may_create_job(),
             self._operations.stop_requested,
             tuple(drain for drain in self._operations.list_drains() if not drain.is_forced),
+            is_listed=bool(self._join_addresses),
+            job_join_digest=digest_join_list(join_addresses) if join_addresses else 0,
         )
+
+    def list_report_addresses(self) -> tuple[Address, ...]:
+        """Return where create_report goes. Empty hosts of the recorded --join learn of the job."""
+        recorded = self._get_recorded_coordinators()
+        live = (report.info.address for report in self.registry.coordinators.values())
+        return (*live, *recorded.appointed, *recorded.join_addresses)
 
     def get_coordinator_list(self) -> CoordinatorList:
         return CoordinatorList(self.proposer.coordinators, self.registry.job_id)
@@ -275,6 +288,8 @@ class CoordinatorMachine:
             has_readers=self._readers.has_lease(now),
             drains=record.membership.drains if record else (),
             coordinators=self.proposer.coordinators,
+            appointed_coordinators=self._list_appointed_coordinators(),
+            successors=tuple(self._get_recorded_coordinators().successors.values()),
             counters=counters | context.measurements.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
             superseded_launch_ids=campaign.unrecoverable.launch_ids,
@@ -298,6 +313,17 @@ class CoordinatorMachine:
         if include_nodes:
             status = replace(status, profile=get_profile(self.leader))
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
+
+    def _get_recorded_coordinators(self) -> CoordinatorSet:
+        known = self.proposer.known
+        return known.membership.coordinators if known else CoordinatorSet()
+
+    def _list_appointed_coordinators(self) -> tuple[Address, ...]:
+        """A new leader is among them before its first write names it."""
+        record, own_address = self.proposer.committed, self.context.info.coordinator_address
+        if not (record and own_address and self.proposer.is_incumbent) or record.outcome:
+            return ()
+        return tuple(sorted({own_address, *record.membership.coordinators.appointed}))
 
     def _find_final_record(self) -> ControlRecord | None:
         """Return the record that has ended this launch, if no leader can be elected."""
@@ -362,6 +388,6 @@ class CoordinatorMachine:
                 context.leases.inherit_leases(
                     record.index.leased_steps, now + READER_TIMEOUT_SECONDS
                 )
-            if self._coordinator_count > 1:
+            if max(self._coordinator_count, len(record.membership.coordinators.appointed)) > 1:
                 self._handover.expect_other_coordinators(now)
-        return LeaderTerm(context, self._services)
+        return LeaderTerm(context, self._services, self._join_addresses)

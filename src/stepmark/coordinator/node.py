@@ -72,15 +72,15 @@ class CoordinatorNode:
             except StepmarkError as error:
                 archive_error = str(error)
                 logger.warning("this machine can only join a job that exists: %s", error)
-        priority = config.coordinators.index(config.address)
         self._machine = CoordinatorMachine(
             info,
             config.job,
-            priority,
+            config.join_index,
             random.Random(),
             archived,
             len(config.coordinators),
             archive_error,
+            config.coordinators,
         )
         self._machine.proposer.set_spool(DiskSpool(config.data_dir).store_content)
         self._channels: dict[int, Channel] = {}
@@ -174,6 +174,8 @@ class CoordinatorNode:
     async def _send_heartbeats(self) -> None:
         while True:
             await asyncio.sleep(self._config.job.retry_seconds)
+            addresses = (*self._machine.list_report_addresses(), *self._config.read_coordinators())
+            self._links.update_addresses(addresses)
             self._links.publish(self._machine.create_report())
             self._probe_silent_agents()
 

@@ -30,7 +30,7 @@ class OtherJobs:
         that job's nodes may only be looking for a coordinator that once had this address.
         """
         registry, job_id, info = self._registry, get_job_id(report), report.info
-        is_candidate = info.join_digest == self._info.join_digest or job_id in self.joined_job_ids
+        is_candidate = self._has_same_join(report) or job_id in self.joined_job_ids
         if job_id in (0, registry.job_id) or (is_candidate and not registry.is_bound):
             self._reports.pop(info.process_id, None)
             return False
@@ -67,8 +67,12 @@ class OtherJobs:
         )
 
     def _list_reports(self) -> list[Report]:
+        return [report for _, report in self._reports.values() if self._has_same_join(report)]
+
+    def _has_same_join(self, report: Report) -> bool:
         digest = self._info.join_digest
-        return [report for _, report in self._reports.values() if report.info.join_digest == digest]
+        is_announced = isinstance(report, CoordinatorReport) and report.job_join_digest == digest
+        return report.info.join_digest == digest or bool(is_announced and digest)
 
 
 def _list_rivals(reports: list[Report]) -> list[Report]:

@@ -1,5 +1,6 @@
 """The generations that a coordinator leads in a row, from its election until it steps down."""
 
+from stepmark.coordinator.appointments import Appointments
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.leader import Leader, LeaderDecision, LeaderServices
 from stepmark.coordinator.scheduling.launches import (
@@ -9,14 +10,21 @@ from stepmark.coordinator.scheduling.launches import (
 )
 from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.quorum.record import ControlRecord
+from stepmark.transport.sockets import Address
 
 
 class LeaderTerm:
-    def __init__(self, context: CoordinatorContext, services: LeaderServices) -> None:
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        services: LeaderServices,
+        join_addresses: tuple[Address, ...],
+    ) -> None:
         self.leader: Leader | None = None
         """None during the election of the term's next generation."""
         self._context = context
         self._services = services
+        self._appointments = Appointments(context, join_addresses)
         self._superseded_launch_ids: tuple[int, ...] = ()
 
     def advance_term(self, now: float, record: ControlRecord, job_conflict: str) -> LeaderDecision:
@@ -62,4 +70,4 @@ class LeaderTerm:
             launch_id=context.info.launch_id,
             uptime_seconds=now - context.registry.start_time,
         )
-        return Leader(context, self._services)
+        return Leader(context, self._services, self._appointments)

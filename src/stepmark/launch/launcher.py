@@ -5,11 +5,13 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
+from stepmark.launch.coordinator_host import CoordinatorHost
 from stepmark.launch.extra_agents import ExtraAgents
 from stepmark.launch.log_forwarding import LogForwarder
 from stepmark.launch.pause_monitor import PauseMonitor
@@ -27,6 +29,7 @@ from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.run_directory import write_job_id
+from stepmark.transport.sockets import Address
 
 POLL_SECONDS = 0.05
 TOTAL_POLLS_PER_SECOND = 200
@@ -67,6 +70,7 @@ class _StatusPoller:
         self.commands: Sequence[Command] = ()
         self.include_nodes = False
         self.client = ControlClient(plan.coordinators, plan.credentials, job_id=plan.job_id)
+        self.host = CoordinatorHost(plan) if plan.machine else None
         self._credentials = plan.credentials
         self._interval, job = POLL_SECONDS, plan.job
         if plan.machine:
@@ -79,6 +83,14 @@ class _StatusPoller:
     def close(self) -> None:
         self._is_closed = True
         self._poll_request.set()
+        if self.host:
+            self.host.close()
+
+    def follow_coordinators(self, supervisor: Supervisor, has_ended: bool = False) -> None:
+        """Start or stop this machine's coordinator, and poll those that a search has found."""
+        if self.host:
+            self.host.update_process(supervisor, self.status, has_ended)
+            self.client.add_addresses(self.host.list_addresses())
 
     def repeat_command(self, command: Command) -> None:
         """Send command with each poll. The first one starts at once."""
@@ -154,7 +166,8 @@ def run_launch(
         supervisor = Supervisor(plan.nodes, logs.descriptor, plan.lease)
         exit_timeout = 0.0
         try:
-            status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
+            with supervisor.call_in_polls(partial(poller.follow_coordinators, supervisor)):
+                status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
             poller.commands = ()
             logs.remove_limit()
             if plan.job.target:
@@ -173,7 +186,9 @@ def run_launch(
             elif keep_serving:
                 start_repair_agent(plan, supervisor)
                 may_get_notice = plan.machine and not is_terminating.is_set()
-                status = _serve_job(supervisor, poller, observer, status, is_terminating)
+                follow = partial(poller.follow_coordinators, supervisor, has_ended=True)
+                with supervisor.call_in_polls(follow):
+                    status = _serve_job(supervisor, poller, observer, status, is_terminating)
                 if may_get_notice:
                     _wait_for_evacuation(plan, supervisor, poller, status)
             if plan.machine and not _has_left(plan, status) and not keep_serving:
@@ -203,8 +218,8 @@ def _wait_for_end(
     shown: JobStatus | None = None
     reply_time = poll_time = time.monotonic()
     waiting_seconds = 0.0
-    own_addresses = [node.address for node in plan.nodes if node.role == "coordinator"]
     extra_agents = ExtraAgents(plan, supervisor)
+    own_addresses = _list_own_addresses(plan)
     pause_monitor = PauseMonitor(_read_boot_time(), plan.job.failure_timeout)
     while True:
         supervisor.poll_nodes(POLL_SECONDS, is_terminating.is_set())
@@ -281,6 +296,12 @@ def _wait_for_end(
             # This machine's own coordinator answers, but only knows that nodes are missing.
             status = replace(status, message=f"{status.message}; {error}")
         observer.show_status(status)
+
+
+def _list_own_addresses(plan: LaunchPlan) -> list[Address]:
+    """Return those at which this machine answers, also under its name in --join."""
+    entries = [n.coordinators[n.join_index] for n in plan.nodes if n.join_index is not None]
+    return entries + [node.coordinator_address for node in plan.nodes if node.coordinator_address]
 
 
 def _serve_job(

@@ -83,6 +83,7 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
         os.getpid(),
         config.data_dir,
         has_target=config.job.target is not None,
+        coordinator_address=config.coordinator_address,
     )
     info = replace(info, job_id=config.job_id, join_digest=digest_join_list(config.coordinators))
     exit_code = 0

@@ -5,7 +5,6 @@ import logging
 import os
 import resource
 import secrets
-import socket
 import time
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
@@ -18,6 +17,7 @@ from stepmark.arguments import digest_arguments, format_arguments
 from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
+from stepmark.protocol.address_file import write_addresses
 from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
 from stepmark.protocol.gate import create_gate
 from stepmark.reader.client import ControlClient
@@ -26,13 +26,16 @@ from stepmark.reader.run_directory import (
     CREATED_NAME,
     LAUNCH_NAME,
     TOKEN_NAME,
+    list_known_machines,
     list_storage_directories,
     list_witness_directories,
     read_job_id,
     read_launch_info,
     write_launch_info,
 )
+from stepmark.system_calls import create_memory_file
 from stepmark.transport.handshake import Credentials, TlsFiles
+from stepmark.transport.name_groups import is_same_host, list_group_members
 from stepmark.transport.sockets import Address, create_listener
 from stepmark.transport.tokens import check_token_strength, read_secret
 
@@ -64,6 +67,10 @@ class LaunchPlan:
     failure_domains: dict[str, str] = field(default_factory=dict)
     """See LaunchInfo.failure_domains."""
     bind_host: str = LOOPBACK
+    coordinator: NodeConfig | None = None
+    """Of a `node` command. `nodes` has it only while it runs."""
+    other_entries: tuple[Address, ...] = ()
+    """Of --join, after `coordinators`."""
 
     def add_node(
         self, role: Role, name: str, directory: str, bind: Address, host: str, domain: str | None
@@ -110,6 +117,15 @@ class LaunchPlan:
             self.resources.callback(os.close, descriptor)
         self.nodes = [replace(n, gate=replace(gate, slot=slots.get(n.name, 0))) for n in self.nodes]
 
+    def add_address_file(self, coordinator_address: Address) -> None:
+        descriptor = create_memory_file("stepmark-coordinators")
+        self.resources.callback(os.close, descriptor)
+        write_addresses(descriptor, ())
+        self.nodes = [
+            replace(node, address_file=descriptor, coordinator_address=coordinator_address)
+            for node in self.nodes
+        ]
+
     def finalize_nodes(self, coordinators: tuple[Address, ...], token_file: Path) -> None:
         agent_count = min(self.job.workers, sum(node.role == "agent" for node in self.nodes))
         cores_per_worker = len(os.sched_getaffinity(0)) // max(1, agent_count)
@@ -127,7 +143,13 @@ class LaunchPlan:
         ]
         is_local = self.machine is None
         write_launch_info(
-            self.run_dir, coordinators, is_local, token_file, self.credentials, self.failure_domains
+            self.run_dir,
+            coordinators,
+            is_local,
+            token_file,
+            self.credentials,
+            self.failure_domains,
+            self.nodes[0].coordinator_address,
         )
 
 
@@ -142,6 +164,8 @@ class MachineOptions:
     has_storage: bool = True
     failure_domain: str | None = None
     bind_host: str = "0.0.0.0"
+    other_entries: tuple[Address, ...] = ()
+    """Of --join, after the first hosts, which `join` has."""
 
 
 def plan_local_cluster(
@@ -169,6 +193,7 @@ def plan_local_cluster(
         return plan.add_node(role, name, name, (LOOPBACK, 0), LOOPBACK, None)
 
     coordinators = [add_node("coordinator", f"coordinator-{i}") for i in range(coordinator_count)]
+    plan.nodes = [replace(node, join_index=index) for index, node in enumerate(plan.nodes)]
     # Every stored witness must run too, also in a launch with fewer coordinators.
     for index in range(max(coordinator_count, len(list_witness_directories(run_dir)))):
         plan.add_witness(index % coordinator_count, f"witness-{index}", f"witness-{index}")
@@ -192,7 +217,14 @@ def plan_machine(
     job_id = read_job_id(run_dir) if options.has_storage or job.archive_url is None else 0
     job = replace(job, create=job.create and not (job_id or (run_dir / CREATED_NAME).exists()))
     host, port = options.host, options.port
-    own_entry = next((entry for entry in options.join if _is_same(entry, (host, port))), None)
+    indexes = (i for i, entry in enumerate(options.join) if is_same_host(entry, (host, port)))
+    join_index = next(indexes, None)
+    if job.create and join_index is None and list_group_members(options.join[0]):
+        logging.getLogger(__name__).warning(
+            "this machine can only join a job that exists: %s has several addresses, and a new "
+            "job needs a --join that begins with the names of single hosts",
+            options.join[0][0],
+        )
     plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
     plan.job_id, plan.bind_host = job_id, options.bind_host
     plan.failure_domains = _merge_failure_domains(run_dir, options)
@@ -200,24 +232,29 @@ def plan_machine(
     # No other machine reaches LOOPBACK, so each command there counts as one, as in a local run.
     domain = plan.failure_domains.get(host, None if host in LOOPBACK_HOSTS else host)
 
-    def add_node(role: Role, directory: str, offset: int, advertised_host: str = host) -> None:
+    def add_node(role: Role, directory: str, offset: int) -> None:
         bind, name = (options.bind_host, port + offset), f"{plan.machine}/{directory}"
-        plan.add_node(role, name, directory, bind, advertised_host, domain)
+        plan.add_node(role, name, directory, bind, host, domain)
 
-    if own_entry:
-        add_node("coordinator", "coordinator", 0, own_entry[0])
+    add_node("coordinator", "coordinator", 0)
+    plan.nodes[0] = replace(plan.nodes[0], join_index=join_index)
+    host_index = int(join_index is None)  # Of the node that would host a witness.
     is_witness_directory = (run_dir / "witness").exists() and not (run_dir / "storage").exists()
     has_storage = options.has_storage and bool(job.target or not is_witness_directory)
     if has_storage:
         add_node("storage", "storage", 1)
     for index in range(options.agent_count if job.target else 0):
         add_node("agent", f"agent-{index}", 2 + index)
-    if not (plan.nodes or job.target):  # A witness runs inside another node.
+    if not (plan.nodes[host_index:] or job.target):  # A witness runs inside another node.
         add_node("agent", "agent-0", 2)
-    if plan.nodes and not has_storage:  # On a storage node's disk it would prove nothing.
-        plan.add_witness(0, f"{plan.machine}/witness", "witness")
+    # On a storage node's disk it would prove nothing.
+    if plan.nodes[host_index:] and not has_storage:
+        plan.add_witness(host_index, f"{plan.machine}/witness", "witness")
     plan.add_gate()
+    plan.add_address_file((host, port))
     plan.finalize_nodes(options.join, options.token_file)
+    plan.coordinator, plan.other_entries = plan.nodes[0], options.other_entries
+    del plan.nodes[:host_index]
     return plan
 
 
@@ -229,7 +266,9 @@ def _wait_for_previous_launcher(run_dir: Path) -> None:
         if info.is_local or not _is_locked(run_dir):
             return
         credentials, job_id = info.load_credentials(), read_job_id(run_dir)
-        with closing(ControlClient(info.coordinators, credentials, job_id=job_id)) as client:
+        peers = list_known_machines(run_dir, info)
+        client = ControlClient(info.coordinators, credentials, job_id=job_id, peers=peers)
+        with closing(client):
             while _is_locked(run_dir) and time.monotonic() < deadline:
                 status = client.get_status(include_nodes=False)
                 if status and status.state == "running":
@@ -263,16 +302,6 @@ def _merge_failure_domains(run_dir: Path, options: MachineOptions) -> dict[str, 
                 "cannot read the previous --failure-domain, so the default applies: %s", error
             )
         return domains
-
-
-def _is_same(first: Address, second: Address) -> bool:
-    try:
-        return first == second or (
-            first[1] == second[1]
-            and socket.gethostbyname(first[0]) == socket.gethostbyname(second[0])
-        )
-    except socket.gaierror:  # The name of a machine that is down may not resolve.
-        return False
 
 
 def _prepare_directory(

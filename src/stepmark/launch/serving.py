@@ -59,7 +59,7 @@ def remove_coordinator_target(plan: LaunchPlan, supervisor: Supervisor) -> None:
     supervisor.stop_nodes(["coordinator"])
     for node in plan.nodes:
         if node.role == "coordinator":
-            supervisor.add_node(_remove_target(node))
+            supervisor.add_node(remove_target(node))
 
 
 def start_repair_agent(plan: LaunchPlan, supervisor: Supervisor) -> None:
@@ -69,8 +69,8 @@ def start_repair_agent(plan: LaunchPlan, supervisor: Supervisor) -> None:
             name, data_dir = f"{plan.machine}/repair", Path(node.run_dir) / "agent-0"
             agent = replace(node, role="agent", name=name, data_dir=str(data_dir))
             witnesses = node.witnesses if node.role == "agent" else ()
-            supervisor.add_node(_remove_target(replace(agent, witnesses=witnesses)))
+            supervisor.add_node(remove_target(replace(agent, witnesses=witnesses)))
 
 
-def _remove_target(node: NodeConfig) -> NodeConfig:
+def remove_target(node: NodeConfig) -> NodeConfig:
     return replace(node, job=replace(node.job, target=None, create=False))

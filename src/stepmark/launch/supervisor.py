@@ -6,8 +6,8 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Collection, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -104,10 +104,22 @@ class Supervisor:
         self._selector = selectors.DefaultSelector()
         self._lease = lease
         self._job_id = 0
+        self._poll_callback: Callable[[], None] | None = None
         self._suspension_check_time = self._lease_check_time = 0.0
+
+    @contextmanager
+    def call_in_polls(self, callback: Callable[[], None]) -> Iterator[None]:
+        """Within the context, each poll_nodes first calls callback, which may add or stop nodes."""
+        self._poll_callback = callback
+        try:
+            yield
+        finally:
+            self._poll_callback = None
 
     def poll_nodes(self, timeout_seconds: float, is_terminating: bool = False) -> None:
         """Start the nodes that are due, and wait for one to exit."""
+        if self._poll_callback:
+            self._poll_callback()
         now = time.monotonic()
         if now >= self._lease_check_time:
             self._lease_check_time = now + RENEWAL_SECONDS

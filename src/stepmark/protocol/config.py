@@ -9,6 +9,7 @@ import xxhash
 from msgspec import Struct, msgpack
 
 from stepmark.errors import UsageError
+from stepmark.protocol.address_file import read_addresses
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
@@ -32,6 +33,7 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     args: tuple[str, ...] = ()
     workers: int = 0
     storage_nodes: int = 5
+    coordinator_count: int = 3
     create: bool = False
     archive_url: str | None = None
     archive_step: int | None = None
@@ -148,6 +150,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     data_dir: str
     run_dir: str
     coordinators: tuple[Address, ...]
+    """The first hosts of --join. read_coordinators returns where the coordinators are now."""
     credentials: Credentials
     job: JobConfig
     copy_threads: int = 1
@@ -159,11 +162,22 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     """The launcher computes it once for all workers, because that is slow."""
     job_id: int = 0
     """See NodeInfo."""
+    coordinator_address: Address | None = None
+    """See NodeInfo."""
+    join_index: int | None = None
+    """Of a coordinator whose machine is one of `coordinators`."""
+    address_file: int | None = None
+    """The descriptor that read_coordinators reads. A local cluster has none."""
+
+    def read_coordinators(self) -> tuple[Address, ...]:
+        """Return the addresses that the launcher knows now, which may be none. It never blocks."""
+        return self.coordinators if self.address_file is None else read_addresses(self.address_file)
 
     def list_shared_descriptors(self) -> tuple[int, ...]:
         """Return those that a node and an agent's workers inherit, apart from `memory`."""
         gate = self.gate
-        return (self.listener_descriptor, *((gate.memory, gate.event) if gate else ()))
+        shared = (self.address_file, *((gate.memory, gate.event) if gate else ()))
+        return (self.listener_descriptor, *(each for each in shared if each is not None))
 
 
 def digest_join_list(coordinators: Iterable[Address]) -> int:

@@ -28,9 +28,20 @@ class CoordinatorReport(Struct, frozen=True, tag=True):
     """It would create a job on empty nodes, so no other coordinator may report their data lost."""
     stop_requested: bool = False
     requested_drains: tuple[Drain, ...] = ()
+    is_listed: bool = False
+    """Its machine is one of the first hosts of its --join, so its launcher never stops it."""
+    job_join_digest: int = 0
+    """Of the --join in the job's record. The sender's machine may have joined through another."""
 
 
 class CoordinatorList(Struct, frozen=True, tag=True):
+    coordinators: tuple[Address, ...]
+    job_id: int = 0
+
+
+class Referral(Struct, frozen=True, tag=True, tag_field="kind"):
+    """Answers a StatusRequest or a RecordRequest on a machine that runs no coordinator."""
+
     coordinators: tuple[Address, ...]
     job_id: int = 0
 
@@ -159,6 +170,9 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     needed_machines: tuple[str, ...] = ()
     drains: tuple[Drain, ...] = ()
     coordinators: tuple[Address, ...] = ()
+    appointed_coordinators: tuple[Address, ...] = ()
+    """Where a coordinator must run. Empty unless a leader names them for a running launch."""
+    successors: tuple[Address, ...] = ()
     counters: dict[str, float] = field(default_factory=dict)
     nodes: tuple[NodeStatus, ...] = ()
     profile: TimeProfile | None = None
@@ -213,6 +227,10 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
 
 class StatusRequest(Struct, frozen=True, tag=True):
     include_nodes: bool = True
+    job_id: int = 0
+    sender: Address | None = None
+    runs_coordinator: bool = False
+    """These three describe a launcher that searches for a coordinator."""
 
 
 class Command(Struct, frozen=True, tag=True):
@@ -249,7 +267,7 @@ class RecordRequest(Struct, frozen=True, tag=True):
     pass
 
 
-class RecordReply(Struct, frozen=True, tag=True):
+class RecordReply(Struct, frozen=True, tag=True, tag_field="kind"):
     """The newest record that the coordinator has committed; empty if there is none."""
 
     encoded_record: bytes

@@ -27,6 +27,8 @@ class NodeInfo(Struct, frozen=True, array_like=True):
     job_id: int = 0
     """The job that its run directory belonged to when it started; 0 if there was none."""
     join_digest: int = 0
+    coordinator_address: Address | None = None
+    """Where its launcher runs a coordinator, or would. None in a local cluster."""
 
     @property
     def is_in_local_cluster(self) -> bool:

@@ -16,6 +16,7 @@ from typing import Literal, NamedTuple, Self
 from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
+from stepmark.quorum.coordinators import CoordinatorSet
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.file_lists import FileList
@@ -326,6 +327,7 @@ class MembershipSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     node_locations: dict[int, Location] = field(default_factory=dict)
     """Where each node of node_names has last reported from."""
     drains: tuple[Drain, ...] = ()
+    coordinators: CoordinatorSet = field(default_factory=CoordinatorSet)
 
 
 class LaunchSection(Struct, frozen=True, omit_defaults=True, kw_only=True):

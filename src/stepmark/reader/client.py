@@ -1,6 +1,7 @@
 """A blocking client of a job's coordinators."""
 
 import queue
+import random
 import ssl
 import threading
 import time
@@ -17,9 +18,11 @@ from stepmark.protocol.control import (
     JobStatus,
     RecordReply,
     RecordRequest,
+    Referral,
     StatusRequest,
 )
 from stepmark.transport.handshake import AuthenticationError, Credentials
+from stepmark.transport.name_groups import list_group_members
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import Address, receive_message, send_message
 
@@ -28,6 +31,8 @@ GRACE_SECONDS = 0.05
 LEADER_WAIT_SECONDS = 1.0
 """After any other answer, the wait for the leader's, if the caller can detect a stale one."""
 TIMEOUT_SECONDS = 3.0
+GROUP_SAMPLE_SIZE = 9
+"""Of the addresses of one DNS name, each request goes to this many."""
 ReplyT = TypeVar("ReplyT", JobStatus, RecordReply)
 
 
@@ -39,7 +44,12 @@ class ControlClient:
         timeout_seconds: float = TIMEOUT_SECONDS,
         leader_wait_seconds: float = LEADER_WAIT_SECONDS,
         job_id: int = 0,
+        peers: Iterable[Address] | None = None,
     ) -> None:
+        """A seed may be a coordinator, any other machine of the job, or a DNS name of many.
+
+        Unless peers is None, they and the job's successors are asked too while no leader answers.
+        """
         self.job_id = job_id
         """Only this job's replies count. With 0, each request chooses, until a command is sent."""
         self.job_error: str | None = None
@@ -50,6 +60,9 @@ class ControlClient:
         self._seeds = self._addresses = set(seeds)
         self._join_digests = {digest_join_list(seeds[:n]) for n in range(1, MAX_COORDINATORS + 1)}
         """A job's coordinators are the first entries of its --join."""
+        self._peers = None if peers is None else set(peers)
+        self._successors: tuple[Address, ...] = ()
+        self._has_leader = False
         self._timeout_seconds = timeout_seconds
         self._leader_wait_seconds = leader_wait_seconds
         self._pool = ConnectionPool(credentials)
@@ -122,12 +135,16 @@ class ControlClient:
         known = self._generation if job_id == self._generation_job_id else 0
         self._generation = max([known, *(reply.generation for reply in replies)])
         self._generation_job_id = job_id
+        for reply in sorted(replies, key=lambda reply: reply.is_leader):
+            self._successors = reply.successors or self._successors
         if any(reply.has_quorum for reply in replies):
             self.other_job_end_time = None
 
     def _find_leader(self, messages: Sequence[object], reply_type: type[ReplyT]) -> list[ReplyT]:
         """Ask the known coordinators; if none has a quorum, also those that their replies name."""
-        queried_addresses = self._addresses
+        queried_addresses = set(self._addresses)
+        if self._peers is not None and not self._has_leader:
+            queried_addresses.update(self._peers, self._successors)
         replies = self._query_coordinators(queried_addresses, messages, reply_type)
         if selected := self._select_job(replies):
             self._addresses = self._seeds.union(*(reply.coordinators for reply in selected))
@@ -135,7 +152,9 @@ class ControlClient:
             replies += self._query_coordinators(
                 self._addresses - queried_addresses, messages, reply_type
             )
-        return self._select_job(replies)
+        selected = self._select_job(replies)
+        self._has_leader = any(reply.has_quorum for reply in selected)
+        return selected
 
     def _select_job(self, replies: list[ReplyT]) -> list[ReplyT]:
         """Without a job_id, prefer a job with this --join, then a quorum, then most replies."""
@@ -167,17 +186,26 @@ class ControlClient:
         reply_type: type[ReplyT],
         wait_seconds: float | None = None,
     ) -> list[ReplyT]:
-        results: queue.SimpleQueue[ReplyT | None] = queue.SimpleQueue()
+        """Referrals are followed at once, and their addresses are added to addresses."""
+        results: queue.SimpleQueue[ReplyT | Referral | list[Address] | None] = queue.SimpleQueue()
+        decoder = msgspec.msgpack.Decoder(reply_type | Referral)
 
         def query_coordinator(address: Address) -> None:
-            reply: ReplyT | None = None
+            reply: ReplyT | Referral | None = None
             error_type: type[OSError] | None = None
             try:
+                is_search = address in self._seeds and wait_seconds is None
+                if is_search and (members := list_group_members(address)):
+                    results.put(random.sample(members, min(GROUP_SAMPLE_SIZE, len(members))))
                 with self._pool.borrow_connection(address, self._timeout_seconds) as connection:
                     for message in messages:
                         send_message(connection, message)
-                    reply = receive_message(connection, msgspec.msgpack.Decoder(reply_type))
-                if reply.has_quorum and self.job_id == reply.job_id:
+                    reply = receive_message(connection, decoder)
+                if (
+                    isinstance(reply, reply_type)
+                    and reply.has_quorum
+                    and self.job_id == reply.job_id
+                ):
                     self._leader_address = address
             except (AuthenticationError, ssl.SSLCertVerificationError) as error:
                 self.authentication_error = f"coordinator {address[0]}:{address[1]}: {error}"
@@ -189,18 +217,29 @@ class ControlClient:
                 self._busy.discard(address)
                 results.put(reply)
 
-        addresses = addresses - self._busy
-        self._busy.update(addresses)
-        for address in addresses:
-            threading.Thread(target=query_coordinator, args=(address,), daemon=True).start()
+        def start_queries(targets: set[Address]) -> int:
+            idle = targets - self._busy
+            addresses.update(targets)
+            self._busy.update(idle)
+            for address in idle:
+                threading.Thread(target=query_coordinator, args=(address,), daemon=True).start()
+            return len(idle)
+
+        pending_count = start_queries(addresses)
         replies: list[ReplyT] = []
         deadline = last_deadline = time.monotonic() + (wait_seconds or self._timeout_seconds)
-        for _ in addresses:
+        while pending_count:
             try:
                 reply = results.get(timeout=max(0.0, deadline - time.monotonic()))
             except queue.Empty:
                 break
-            if reply is not None:
+            if isinstance(reply, list):  # The name's own query is still pending.
+                pending_count += start_queries(set(reply) - addresses)
+                continue
+            pending_count -= 1
+            if isinstance(reply, Referral):
+                pending_count += start_queries(set(reply.coordinators) - addresses)
+            elif reply is not None:
                 replies.append(reply)
                 if self.job_id and reply.job_id not in (0, self.job_id):
                     continue

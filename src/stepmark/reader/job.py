@@ -39,6 +39,7 @@ from stepmark.reader.run_directory import (
     CREATED_NAME,
     count_nodes_per_disk,
     is_running_on_this_host,
+    list_known_machines,
     read_job_id,
     read_launch_info,
 )
@@ -111,17 +112,21 @@ class Job:
         credentials: Credentials,
         local_dir: Path | None,
         job_id: int = 0,
+        peers: Sequence[Address] = (),
     ) -> None:
-        """local_dir is set if it holds every storage node. The methods are thread-safe."""
+        """local_dir is set if it holds every storage node. The methods are thread-safe.
+
+        peers are further machines of the job, which are asked while no leader answers.
+        """
         self.local_dir = local_dir
         self._coordinators = coordinators
         # Without the files, only the leader's reply shows that another reply is stale.
         wait_seconds = LEADER_WAIT_SECONDS if local_dir else TIMEOUT_SECONDS
         self._client = ControlClient(
-            coordinators, credentials, leader_wait_seconds=wait_seconds, job_id=job_id
+            coordinators, credentials, leader_wait_seconds=wait_seconds, job_id=job_id, peers=peers
         )
         self._renewal_client = ControlClient(
-            coordinators, credentials, leader_wait_seconds=GRACE_SECONDS
+            coordinators, credentials, leader_wait_seconds=GRACE_SECONDS, peers=peers
         )
         self._renewal_lock = threading.Lock()
         self._client_id = 1 + secrets.randbits(62)
@@ -145,7 +150,8 @@ class Job:
         job_id = read_job_id(run_dir)
         if not (job_id or is_running_on_this_host(run_dir, info) or find_remote_holder(run_dir)):
             raise UsageError(f"{run_dir} holds no job: its `node` command never joined one")
-        return cls(info.coordinators, info.load_credentials(), None, job_id)
+        peers = list_known_machines(run_dir, info)
+        return cls(info.coordinators, info.load_credentials(), None, job_id, peers)
 
     def is_running(self) -> bool:
         run_dir = self.local_dir

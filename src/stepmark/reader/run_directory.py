@@ -8,10 +8,12 @@ from pathlib import Path
 
 import msgspec
 
-from stepmark.errors import UsageError
+from stepmark.errors import StepmarkError, UsageError
 from stepmark.files import replace_file
 from stepmark.protocol.process import read_stat_fields
 from stepmark.protocol.text import get_natural_order
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.record import ControlRecord
 from stepmark.reader.lease import find_remote_holder
 from stepmark.storage.control_files import read_state
 from stepmark.transport.handshake import Credentials, TlsFiles
@@ -42,6 +44,8 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     """Tells the run directory from a copy of it."""
     failure_domains: dict[str, str] = {}
     """The last --failure-domain of each --host that has used the run directory."""
+    machine_address: Address | None = None
+    """Where the machine runs a coordinator, or refers to one."""
 
     def load_credentials(self) -> Credentials:
         secret = read_secret(Path(self.token_file), self.job_name)
@@ -64,6 +68,7 @@ def write_launch_info(
     token_file: Path,
     credentials: Credentials,
     failure_domains: dict[str, str] | None = None,
+    machine_address: Address | None = None,
 ) -> None:
     pid = os.getpid()
     info = LaunchInfo(
@@ -77,6 +82,7 @@ def write_launch_info(
         credentials.is_network_trusted,
         run_dir.stat().st_ino,
         failure_domains or {},
+        machine_address,
     )
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 
@@ -116,6 +122,24 @@ def read_job_id(run_dir: Path) -> int:
             if (state := read_state(run_dir / name)) and state.job_id:
                 return state.job_id
     return 0
+
+
+def read_stored_vote(run_dir: Path) -> tuple[int, ControlRecord] | None:
+    """Return the node id and the record of a `node` command's storage node or witness."""
+    for name in ("storage", "witness"):
+        with suppress(OSError, StepmarkError):  # The node reports an unreadable file itself.
+            if (state := read_state(run_dir / name)) and state.encoded_record:
+                return state.node_id, decode_envelope(state.encoded_record, ControlRecord)
+    return None
+
+
+def list_known_machines(run_dir: Path, info: LaunchInfo) -> list[Address]:
+    """Return the machines beyond info.coordinators that may lead to the job's coordinators."""
+    addresses = [info.machine_address] if info.machine_address else []
+    if not is_running_on_this_host(run_dir, info) and (vote := read_stored_vote(run_dir)):
+        coordinators = vote[1].membership.coordinators
+        addresses += [*coordinators.appointed, *coordinators.successors.values()]
+    return addresses
 
 
 def count_nodes_per_disk(run_dir: Path) -> int | None:

@@ -75,7 +75,7 @@ async def create_witness(
 
 
 async def wait_for_state(config: NodeConfig, data_dir: Path) -> AcceptorState:
-    warnings, addresses = WarningLog(logger), set(config.coordinators)
+    warnings, addresses = WarningLog(logger), set[Address]()
     quorum_time: float | None = None
     while True:
         try:
@@ -97,7 +97,7 @@ async def wait_for_state(config: NodeConfig, data_dir: Path) -> AcceptorState:
 def _poll_quorum(config: NodeConfig, addresses: set[Address]) -> bool:
     """Return whether a coordinator leads a quorum. Add the coordinators that replies name."""
     with closing(ConnectionPool(config.credentials)) as pool:
-        for address in sorted(addresses):
+        for address in sorted(addresses.union(config.read_coordinators())):
             with (
                 suppress(OSError),
                 pool.borrow_connection(address, config.job.failure_timeout) as connection,

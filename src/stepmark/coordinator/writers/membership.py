@@ -1,7 +1,8 @@
-"""Writes the membership section: the voters, the drains, and the names of the nodes."""
+"""Writes the membership section: the voters, coordinators and drains, and the nodes' names."""
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.appointments import Appointments
 from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.drains import Drains
 from stepmark.coordinator.membership import Membership
@@ -11,7 +12,10 @@ from stepmark.quorum.record import ControlRecord, MembershipSection
 
 
 class MembershipWriter:
-    def __init__(self, membership: Membership, drains: Drains, rewrites: Rewrites) -> None:
+    def __init__(
+        self, membership: Membership, appointments: Appointments, drains: Drains, rewrites: Rewrites
+    ) -> None:
+        self._appointments = appointments
         self._membership = membership
         self._drains = drains
         self._rewrites = rewrites
@@ -22,6 +26,12 @@ class MembershipWriter:
         updated = membership.update_record(
             inputs.committed, inputs.nodes, drains.plan, inputs.is_stopping
         )
+        if not inputs.has_ended:  # The machines then exit, or their voters start a coordinator.
+            ranks = inputs.group.assignments if inputs.group else ()
+            coordinators = self._appointments.choose_coordinators(
+                inputs.now, updated, drains.plan.drains, ranks
+            )
+            updated = updated.replace_membership(coordinators=coordinators)
         return drains.update_record(
             replace(record, membership=updated.membership),
             inputs.storage,
