@@ -23,7 +23,7 @@ class ExtraAgents:
         self._regular_agents = [node for node in plan.nodes if node.role == "agent"]
         self._listeners: dict[str, socket.socket] = {}
         """By the name of each running extra agent."""
-        plan.resources.callback(self._close_listeners)
+        self._has_started_agent = False
 
     def apply_status(self, status: JobStatus) -> None:
         if status.extra_agents is None or not status.has_quorum or not self._plan.machine:
@@ -53,6 +53,9 @@ class ExtraAgents:
         )
         self._supervisor.add_node(config)
         self._listeners[name] = listener
+        if not self._has_started_agent:
+            self._has_started_agent = True
+            self._plan.resources.callback(self._close_listeners)
 
     def _close_listeners(self) -> None:
         for listener in self._listeners.values():
