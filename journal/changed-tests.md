@@ -440,3 +440,10 @@ I did not read their replacements), the two archive refusals, the receiver count
   the originals of a copy, so they are now ignored at any time. `notice_faults.send_notice` names the launcher, and also models the last archive copy and serving.
 - The tests of the archive's advice check `loss` instead of a phrase of the message.
 - The stub of a plan in `test_blocked_drain.py` has a launch id.
+
+## Global batches
+
+- `test_skip_steps_continues_another_job` lost its expected failure, and now requires an exact result or the refusal. The other tests of
+  `skip_steps` with `batch_size` pass the `skip_world_size` that a new job needs.
+- `test_counts_and_positions_agree_with_the_enumeration` calls `find_end` with a mapping, and also checks the new methods. The planted bug
+  `mix_position_not_restored` follows its line.

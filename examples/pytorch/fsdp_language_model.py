@@ -22,8 +22,8 @@ def parse_arguments():
     parser.add_argument("--model", default="data/model", help="a directory or a name on the Hub")
     parser.add_argument("--steps", type=int, default=200)
     parser.add_argument("--sequence-length", type=int, default=64)
+    parser.add_argument("--global-batch-size", type=int, default=24)
     parser.add_argument("--microbatch-size", type=int, default=4)
-    parser.add_argument("--microbatch-count", type=int, default=2)
     parser.add_argument("--learning-rate", type=float, default=2e-3)
     parser.add_argument("--evaluation-interval", type=int, default=20)
     return parser.parse_args()
@@ -40,23 +40,22 @@ def load_sharded_model(name):
 def create_loaders(args):
     tokenizer = AutoTokenizer.from_pretrained(args.model)
 
-    def create_loader(dataset, batch_size, step_count):
+    def create_loader(dataset, step_count):
         packed = stepmark.PackedDataset(
             dataset,
             args.sequence_length,
             lambda record: tokenizer.encode(record["text"]),
             separator_token=tokenizer.eos_token_id,
         )
-        return stepmark.Loader(packed, batch_size, epochs=None, max_steps=step_count)
+        return stepmark.Loader(
+            packed, global_batch_size=args.global_batch_size, epochs=None, max_steps=step_count
+        )
 
     web = stepmark.JsonlDataset(f"{args.data}/web/*.jsonl.zst")
     books = stepmark.JsonlDataset(f"{args.data}/books/*.jsonl.gz")
     mix = stepmark.MixedDataset([web, books], weights=[3, 1])
     validation = stepmark.JsonlDataset(f"{args.data}/validation/*.jsonl.gz")
-    return (
-        create_loader(mix, args.microbatch_size * args.microbatch_count, args.steps),
-        create_loader(validation, args.microbatch_size, step_count=4),
-    )
+    return create_loader(mix, args.steps), create_loader(validation, step_count=2)
 
 
 def compute_loss(model, tokens):
@@ -85,9 +84,10 @@ def train(worker):
 
     for batch in worker.steps(state, loader):
         step_loss = 0.0
-        for index, tokens in enumerate(torch.tensor(batch.records).split(args.microbatch_size)):
-            model.set_requires_gradient_sync(index == args.microbatch_count - 1)
-            loss = compute_loss(model, tokens) / args.microbatch_count
+        microbatches = torch.tensor(batch.records).split(args.microbatch_size)
+        for tokens in microbatches:
+            model.set_requires_gradient_sync(tokens is microbatches[-1])
+            loss = compute_loss(model, tokens) * len(tokens) / len(batch.records)
             loss.backward()
             step_loss += loss.item()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)

@@ -61,7 +61,7 @@ def train(worker: stepmark.Worker) -> None:
     scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, step_count)
     state = {"model": model, "optimizer": optimizer, "scheduler": scheduler}
     dataset = stepmark.GeneratedDataset(generate_sequences, record_count=10**7, shard_count=100)
-    loader = stepmark.Loader(dataset, batch_size=8, seed=7, max_steps=step_count)
+    loader = stepmark.Loader(dataset, global_batch_size=24, seed=7, max_steps=step_count)
 
     for batch in worker.steps(state, loader):
         tokens = torch.tensor(batch.records)

@@ -4,14 +4,13 @@ import stepmark
 
 
 def train(worker: stepmark.Worker) -> None:
-    state = {"weights": np.zeros(16), "rng": np.random.default_rng(worker.rank)}
+    state = {"weights": np.zeros(16)}
     dataset = stepmark.JsonlDataset("data/*.jsonl")
-    loader = stepmark.Loader(dataset, batch_size=50, seed=7, epochs=50)
+    loader = stepmark.Loader(dataset, global_batch_size=240, seed=7, epochs=50)
 
     for batch in worker.steps(state, loader):  # restores `state` before the first batch
         features = np.array([record["x"] for record in batch.records]).reshape(-1, 16)
         labels = np.array([record["y"] for record in batch.records])
-        features += state["rng"].normal(scale=0.05, size=features.shape)
         errors = 1 / (1 + np.exp(-features @ state["weights"])) - labels
         state["weights"] -= 1e-5 * worker.all_reduce(errors @ features)
 

@@ -100,6 +100,7 @@ def create_loader(spec: JobSpec, world_size: int) -> Loader:
         spec.seed,
         epochs=divide_up(skip_steps + spec.steps, workload.count_epoch_steps(spec, world_size)),
         skip_steps=skip_steps,
+        skip_world_size=world_size,
         max_steps=spec.steps,
     )
 

@@ -32,13 +32,13 @@ class BatchSize:
                 f"and step), got global_batch_size={global_batch_size!r} and "
                 f"batch_size={batch_size!r}"
             )
-        self._is_global = batch_size is None
-        name = "global_batch_size" if self._is_global else "batch_size"
-        self._size = check_integer(name, global_batch_size if self._is_global else batch_size, 1)
+        self.is_global = batch_size is None
+        name = "global_batch_size" if self.is_global else "batch_size"
+        self._size = check_integer(name, global_batch_size if self.is_global else batch_size, 1)
         self._stream_count = None
         if stream_count is None:
             return
-        if not self._is_global:
+        if not self.is_global:
             raise UsageError(f"stream_count={stream_count!r} needs global_batch_size")
         self._stream_count = check_integer("stream_count", stream_count, 1, MAX_STREAM_COUNT)
         if self._size % self._stream_count:
@@ -48,7 +48,7 @@ class BatchSize:
 
     def divide_batch(self, context: InputContext) -> tuple[int, int | None]:
         """Return ReadSettings.batch_size and ReadSettings.fixed_stream_count."""
-        if not self._is_global:
+        if not self.is_global:
             return self._size, None
         saved_count = int(context.saved_fingerprint.get("stream_count", 0))
         stream_count = self._stream_count or saved_count or choose_stream_count(self._size)
@@ -63,6 +63,6 @@ class BatchSize:
 
     def describe_settings(self, settings: ReadSettings) -> dict[str, str]:
         """Return the entries of the input fingerprint."""
-        if not self._is_global:
+        if not self.is_global:
             return {"batch_size": str(self._size)}
         return {"global_batch_size": str(self._size), "stream_count": str(settings.stream_count)}

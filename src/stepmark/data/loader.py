@@ -22,13 +22,13 @@ from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor, restore_wi
 from stepmark.data.generated import check_versions
 from stepmark.data.opening import check_packing_options, has_user_code, open_source
 from stepmark.data.order.streams import (
-    DEFAULT_MAX_WINDOW_BYTES,
     Position,
     ReadSettings,
     RecordSource,
 )
+from stepmark.data.order.window_memory import DEFAULT_MAX_WINDOW_BYTES, WindowMemory
 from stepmark.data.prefetch import DEFAULT_DEPTH
-from stepmark.data.rules import get_rules_version
+from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.shares import compare_listings, compare_shares
 from stepmark.data.source import InputContext
 from stepmark.data.transforms import Transform
@@ -64,12 +64,14 @@ class Loader:
         transform: Called as transform(record, rng), where `rng` is keyed by (seed, epoch, record
             id). `Batch.records` is then the list of its results.
         skip_steps: Steps of the data order to omit at the start. `Batch.step` still starts at 0.
-            With `batch_size`, these are another job's first steps only if it had as many workers.
+        skip_world_size: The number of workers that ran the skipped steps. With `batch_size`,
+            `skip_steps` needs it, and it must equal this job's.
         max_steps: An upper limit on the step count.
         shuffle_blocks: Blocks whose records are mixed in memory. The default is 4 to 64, chosen
             to fit in 32 MiB. With `global_batch_size`, it counts the blocks of all ranks.
         max_window_bytes: The memory in which a rank holds blocks, for all streams and datasets.
-            Blocks that do not fit are read several times. It does not affect the order.
+            The default is 512 MiB. Blocks that do not fit are read several times, in the same
+            record order.
         skip_malformed: Omits a record with invalid JSON or UTF-8 from its batch and logs it,
             instead of raising DataError. No other batch changes, so a resume may turn it on.
     """
@@ -89,7 +91,8 @@ class Loader:
         *,
         global_batch_size: int | None = None,
         stream_count: int | None = None,
-        max_window_bytes: int = DEFAULT_MAX_WINDOW_BYTES,
+        skip_world_size: int | None = None,
+        max_window_bytes: int | None = None,
         skip_malformed: bool = False,
     ) -> None:
         check_dataset(dataset)
@@ -97,9 +100,10 @@ class Loader:
             raise UsageError(f"transform must be a function of (record, rng), got {transform!r}")
         self._dataset = dataset
         self._batch_size = BatchSize(batch_size, global_batch_size, stream_count)
-        self._max_window_bytes = check_integer("max_window_bytes", max_window_bytes, 1)
+        self._max_window_bytes = _check_optional_count("max_window_bytes", max_window_bytes)
+        self._skip_world_size = _check_optional_count("skip_world_size", skip_world_size)
         self._seed = check_integer("seed", seed, -(2**63), 2**128 - 1)
-        self._epochs = None if epochs is None else check_integer("epochs", epochs, 1)
+        self._epochs = _check_optional_count("epochs", epochs)
         self._prefetch = (
             None if prefetch is None else check_integer("prefetch", prefetch, 0, MAX_PREFETCH)
         )
@@ -107,9 +111,7 @@ class Loader:
         self._transform = transform
         self._skip_steps = check_integer("skip_steps", skip_steps, 0)
         self._max_steps = None if max_steps is None else check_integer("max_steps", max_steps, 0)
-        self._shuffle_blocks = (
-            None if shuffle_blocks is None else check_integer("shuffle_blocks", shuffle_blocks, 1)
-        )
+        self._shuffle_blocks = _check_optional_count("shuffle_blocks", shuffle_blocks)
         self._skip_malformed = bool(skip_malformed)
         check_packing_options(dataset, epochs, skip_steps)
         self._schedule: Schedule | None = None
@@ -163,6 +165,8 @@ class Loader:
         return self._reader.prefetcher.ready_count if self._reader and self._is_started else 0
 
     def open(self, context: InputContext) -> None:
+        if self._skip_steps and not self._batch_size.is_global:
+            self._check_skip_world_size(context.world_size)
         self._schedule = self._create_schedule(context)
 
     def get_fingerprint(self) -> dict[str, str]:
@@ -237,13 +241,33 @@ class Loader:
             self._transform is not None or isinstance(self._dataset, MixedDataset | PackedDataset),
             DEFAULT_DEPTH if self._prefetch is None and get_rules_version() < 3 else self._prefetch,
             stream_count,
-            max_window_bytes=self._max_window_bytes,
+            dataset_count=len(list(list_inner_datasets(self._dataset))),
+            memory=WindowMemory(self._max_window_bytes or DEFAULT_MAX_WINDOW_BYTES),
         )
         source = open_source(self._dataset, settings)
+        # The windows of an earlier job's mix are large, so the default limit would make it slow.
+        if self._max_window_bytes or get_rules_version() >= 4:
+            window_bytes = sum(inner.window_bytes for inner in source.list_epoch_sources())
+            settings.memory.limits_rank_windows = window_bytes > settings.memory.max_bytes
         # A cursor includes the skipped steps, in the batches and epochs of their time.
         if context.saved_fingerprint.get("skip_steps") != str(self._skip_steps):
             self._check_skip_steps(source)
         return Schedule(source, settings, self._max_steps, self._transform, self._seed)
+
+    def _check_skip_world_size(self, world_size: int) -> None:
+        defect = "skip_steps may continue a job that had another number of workers"
+        if self._skip_world_size == world_size or not (
+            self._skip_world_size or apply_rule(4, defect)
+        ):
+            return
+        raise UsageError(
+            f"with batch_size, skip_steps={self._skip_steps} omits the records of another job's "
+            f"steps only if that job also had {world_size} workers; got "
+            f"skip_world_size={self._skip_world_size}. If it had, pass "
+            f"skip_world_size={world_size}. Otherwise run with its number of workers, or start "
+            "at an epoch's beginning with another seed. With global_batch_size in both jobs, "
+            "the numbers may differ."
+        )
 
     def _check_skip_steps(self, source: RecordSource) -> None:
         total = self._epochs and source.count_steps(Position(), self._epochs)
@@ -270,6 +294,10 @@ class Loader:
         if self._batch is not None:
             self._batch.invalidate()
             self._batch = None
+
+
+def _check_optional_count(name: str, value: int | None) -> int | None:
+    return None if value is None else check_integer(name, value, 1)
 
 
 def _create_local_context(

@@ -12,7 +12,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from stepmark.data import BinaryDataset, GeneratedDataset, Loader, MixedDataset, PackedDataset
-from stepmark.errors import MismatchError
+from stepmark.errors import MismatchError, UsageError
 from tests.unit.data.support import ThreadGroup, simulate_process_restart
 from tests.unit.data.test_compositions import create_documents, create_numbers, property_settings
 
@@ -158,9 +158,11 @@ def test_packed_ranks_restart_the_lowest_of_their_epochs():
 
 def test_other_skip_steps_move_the_position_by_whole_batches():
     job, dataset = Job(1), create_numbers(10)
-    job.run_steps(dataset, 2, shuffle=False, skip_steps=1, max_steps=1)
-    assert job.run_steps(dataset, 2, shuffle=False, skip_steps=2, max_steps=2) == count_range(6, 8)
-    job.run_steps(dataset, 2, ["order"], skip_steps=2, max_steps=3)
+    job.run_steps(dataset, 2, shuffle=False, skip_steps=1, skip_world_size=1, max_steps=1)
+    assert job.run_steps(
+        dataset, 2, shuffle=False, skip_steps=2, skip_world_size=1, max_steps=2
+    ) == count_range(6, 8)
+    job.run_steps(dataset, 2, ["order"], skip_steps=2, skip_world_size=1, max_steps=3)
     with pytest.raises(MismatchError, match="skip_steps=0 instead of 2"):
         job.run_steps(dataset, 2)
 
@@ -189,7 +191,7 @@ def test_stored_cursor_is_refused_unless_its_order_is_known(stored_job, record_c
 
 
 def test_batch_size_may_grow_beyond_the_skipped_steps_of_a_new_job():
-    job, options = Job(world_size=1), {"skip_steps": 60, "shuffle": False}
+    job, options = Job(world_size=1), {"skip_steps": 60, "skip_world_size": 1, "shuffle": False}
     counts = job.run_steps(create_numbers(1000), 10, max_steps=10, **options)
     counts += job.run_steps(create_numbers(1000), 20, **options)
     assert counts == count_range(600, 1000)
@@ -268,13 +270,35 @@ def test_version_does_not_cover_the_code_of_a_stored_job(monkeypatch):
     assert counts + job.run_steps(dataset, 5, ["code", "dataset"]) == count_range(100)
 
 
-OTHER_ORDER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="skip_steps_after_resize"
-)
-
-
-@pytest.mark.parametrize("world_size", [4, pytest.param(3, marks=OTHER_ORDER)])
-def test_skip_steps_continues_another_job(world_size):
-    counts = Job(4).run_steps(create_numbers(960), 6, max_steps=20)
-    counts += Job(world_size).run_steps(create_numbers(960), 24 // world_size, skip_steps=20)
+@pytest.mark.parametrize("world_size", [4, 3])
+def test_skip_steps_continues_another_job_or_is_refused(world_size):
+    dataset, job = create_numbers(960), Job(world_size)
+    counts = Job(4).run_steps(dataset, None, global_batch_size=24, max_steps=20)
+    counts += Job(world_size).run_steps(dataset, None, global_batch_size=24, skip_steps=20)
     assert counts == count_range(960)
+    counts = Job(4).run_steps(dataset, 6, max_steps=20)
+    with pytest.raises(UsageError, match=f"pass skip_world_size={world_size}"):
+        job.run_steps(dataset, 24 // world_size, skip_steps=20)
+    if world_size == 4:
+        assert counts + job.run_steps(dataset, 6, skip_steps=20, skip_world_size=4) == count_range(
+            960
+        )
+    else:
+        with pytest.raises(UsageError, match="also had 3 workers; got skip_world_size=4"):
+            job.run_steps(dataset, 8, skip_steps=20, skip_world_size=4)
+
+
+def test_job_of_earlier_rules_needs_no_skip_world_size(monkeypatch):
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "3")
+    counts = Job(1).run_steps(create_numbers(10), 2, shuffle=False, skip_steps=3)
+    assert counts == count_range(6, 10)
+
+
+def test_job_may_switch_to_global_batch_size():
+    dataset, job = create_numbers(960), Job(4)
+    counts = job.run_steps(dataset, 6, max_steps=20)
+    with pytest.raises(MismatchError, match=f"{REFUSAL} 0 .* repeats the up to 480 "):
+        job.run_steps(dataset, None, global_batch_size=24)
+    counts += job.run_steps(dataset, 6)
+    counts += job.run_steps(dataset, None, global_batch_size=24, epochs=2)
+    assert counts == count_range(960, repeat_count=2)

@@ -354,22 +354,53 @@ def test_ranks_together_read_little_more_than_the_dataset(tmp_path, monkeypatch)
         assert 5 * 2**18 <= sum(sizes) <= 5 * 2**18 * 1.02
 
 
-def test_memory_has_one_limit_for_all_streams_and_datasets(tmp_path, monkeypatch):
-    monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 2**18)
-    mix = MixedDataset(write_binary_files(tmp_path, 40, 2**22), [1] * 40)
-    loader = Loader(mix, global_batch_size=128, max_window_bytes=2**23, max_steps=300)
-    loader.open(create_context(tmp_path))
+def measure_peak_bytes(loader, directory):
+    """Also return the ids."""
+    loader.open(create_context(directory))
+    all_ids = []
     tracemalloc.start()
     try:
         loader.start(0, None)
-        for _ in range(300):
+        for _ in range(loader.get_step_count()):
             batch = loader.fetch_batch()
             assert np.array_equal(batch.records[:, 0], batch.ids % 40)
-        peak_bytes = tracemalloc.get_traced_memory()[1]
+            all_ids.append(batch.ids)
+        return tracemalloc.get_traced_memory()[1], np.concatenate(all_ids).tolist()
     finally:
         tracemalloc.stop()
         loader.close()
-    assert peak_bytes < 3 * 2**23  # The windows have 60 MiB.
+
+
+@pytest.mark.parametrize("name", ["global_batch_size", "batch_size"])
+def test_memory_has_one_limit_for_all_streams_and_datasets(tmp_path, monkeypatch, name):
+    monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 2**18)
+    mix = MixedDataset(write_binary_files(tmp_path, 40, 2**21), [1] * 40)
+    options = {name: 1024, "max_steps": 100}
+    full_bytes, expected = measure_peak_bytes(Loader(mix, **options), tmp_path)
+    peak_bytes, ids = measure_peak_bytes(Loader(mix, max_window_bytes=2**23, **options), tmp_path)
+    assert ids == expected
+    assert peak_bytes < 3 * 2**23 < full_bytes / 2
+
+
+def test_limited_windows_of_a_mix_with_batch_size_have_the_same_records(tmp_path):
+    create_mix = create_mix_case(tmp_path, 4)[0]
+
+    def run_mix(**options):
+        def create_loader():
+            return Loader(create_mix(), 5, epochs=2, shuffle_blocks=5, **options)
+
+        return run_job(create_loader, tmp_path, [3])[0]
+
+    assert run_mix(max_window_bytes=500) == run_mix()
+
+
+@pytest.mark.parametrize(("rules_version", "expected"), [("3", 64), ("4", 10)])
+def test_large_mix_of_a_new_job_has_smaller_windows(tmp_path, monkeypatch, rules_version, expected):
+    monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 2**18)
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", rules_version)
+    loader = Loader(MixedDataset(write_binary_files(tmp_path, 1, 2**22) * 100, [1] * 100), 4)
+    loader.open(create_context(tmp_path))
+    assert {dataset.window_blocks for dataset in describe_datasets(loader)} == {expected}
 
 
 def test_default_stream_count_supports_every_divisor_up_to_the_limit():

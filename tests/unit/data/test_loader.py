@@ -69,10 +69,12 @@ def test_calls_out_of_sequence_are_rejected(tmp_path):
 
 def test_skip_steps_and_max_steps_select_a_range(tmp_path):
     batches = read_batches(open_loader(DATASET, tmp_path, epochs=2))
-    selected = read_batches(open_loader(DATASET, tmp_path, epochs=2, skip_steps=27, max_steps=5))
+    selected = read_batches(
+        open_loader(DATASET, tmp_path, epochs=2, skip_steps=27, skip_world_size=1, max_steps=5)
+    )
     assert selected == [(step, *batch[1:]) for step, batch in enumerate(batches[27:32])]
     with pytest.raises(UsageError, match="skip_steps=30 exceeds the 29 steps"):
-        open_loader(DATASET, tmp_path, skip_steps=30)
+        open_loader(DATASET, tmp_path, skip_steps=30, skip_world_size=1)
 
 
 @pytest.mark.parametrize(
@@ -82,7 +84,7 @@ def test_skip_steps_and_max_steps_select_a_range(tmp_path):
         ({"batch_size": 8}, ["batch_size"]),
         ({"shuffle": False}, ["shuffle"]),
         ({"shuffle_blocks": 2}, ["shuffle_blocks"]),
-        ({"skip_steps": 1}, ["skip_steps"]),
+        ({"skip_steps": 1, "skip_world_size": 1}, ["skip_steps"]),
         ({"dataset": GeneratedDataset(len, shard_sizes=[66, 67, 67])}, ["dataset"]),
         ({"dataset": GeneratedDataset(len, shard_sizes=[67, 67, 66], version="2")}, ["dataset"]),
         ({"epochs": 3, "prefetch": 1, "max_steps": 2}, []),

@@ -55,3 +55,13 @@ def test_damaged_state_file_is_named(tmp_path, content):
     (tmp_path / "state.json").write_bytes(content)
     with pytest.raises(DataError, match=r"cannot parse '.*/state\.json'"):
         ArrowDataset(tmp_path).get_shard_sizes()
+
+
+def test_root_of_a_dataset_dict_is_refused_with_its_splits(tmp_path):
+    split = datasets.Dataset.from_dict({"id": range(5)})
+    datasets.DatasetDict(train=split, validation=split.select([0])).save_to_disk(tmp_path / "saved")
+    with pytest.raises(
+        DataError, match=r"DatasetDict with the splits \['train', 'validation'\]"
+    ) as error:
+        ArrowDataset(tmp_path / "saved").get_shard_sizes()
+    assert ArrowDataset(str(error.value).split("'")[-2]).get_shard_sizes() == [1]

@@ -5,6 +5,7 @@ import posixpath
 import re
 import threading
 from itertools import compress
+from typing import TypeVar
 
 import msgspec
 
@@ -12,7 +13,10 @@ from stepmark.data.files.shard_files import ShardFile, ShardFiles, is_bookkeepin
 from stepmark.data.rules import apply_rule
 from stepmark.errors import DataError
 
+StructT = TypeVar("StructT")
+
 _STATE_NAME = "state.json"
+_SPLITS_NAME = "dataset_dict.json"
 _SHARD_PATTERN = "data-*-of-*.arrow"
 _BOOKKEEPING_FILE = re.compile(
     r"_.*|.*_\$folder\$|README|LICENSE|.*\.(?:md|txt|json|ya?ml|py|crc|md5|sha256|tmp|_COPYING_)",
@@ -26,6 +30,10 @@ class _DataFile(msgspec.Struct):
 
 class _SavedState(msgspec.Struct):
     data_files: list[_DataFile] = msgspec.field(name="_data_files")
+
+
+class _SavedSplits(msgspec.Struct):
+    splits: list[str]
 
 
 def match_parquet_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:
@@ -85,6 +93,9 @@ def match_saved_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:
     states = {
         posixpath.dirname(file.name): file for file in files.match_files(f"{pattern}/{_STATE_NAME}")
     }
+    for root in files.match_files(f"{pattern}/{_SPLITS_NAME}"):
+        if posixpath.dirname(root.name) not in states:
+            _refuse_splits(files, root)
     matches = []
     for directory in sorted({*states, *map(posixpath.dirname, shards)}):
         path = files.get_path(directory)
@@ -93,7 +104,7 @@ def match_saved_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:
             raise DataError(
                 f"{path!r} has no {_STATE_NAME}, so save_to_disk may not have finished. {advice}"
             )
-        for name in _read_shard_names(files, state):
+        for name in (file.filename for file in _read_json(files, state, _SavedState).data_files):
             if (shard := shards.get(f"{directory}/{name}")) is None:
                 raise DataError(
                     f"{path!r} lacks the shard {name!r}, which its {_STATE_NAME} lists. {advice}"
@@ -102,9 +113,19 @@ def match_saved_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:
     return matches
 
 
-def _read_shard_names(files: ShardFiles, state: ShardFile) -> list[str]:
-    content = files.read_ranges(state, [(0, state.size)], threading.Event())
+def _refuse_splits(files: ShardFiles, root: ShardFile) -> None:
+    path = files.get_path(posixpath.dirname(root.name))
+    if apply_rule(2, f"the DatasetDict {path!r} is omitted"):
+        splits = _read_json(files, root, _SavedSplits).splits
+        raise DataError(
+            f"{path!r} is a saved DatasetDict with the splits {splits}. Pass the directory of one "
+            f"split: {', '.join(repr(f'{path}/{split}') for split in splits)}."
+        )
+
+
+def _read_json(files: ShardFiles, file: ShardFile, struct_type: type[StructT]) -> StructT:
+    content = files.read_ranges(file, [(0, file.size)], threading.Event())
     try:
-        return [file.filename for file in msgspec.json.decode(content, type=_SavedState).data_files]
+        return msgspec.json.decode(content, type=struct_type)
     except (msgspec.DecodeError, UnicodeError) as error:
-        raise DataError(f"cannot parse {files.get_path(state.name)!r}: {error}") from error
+        raise DataError(f"cannot parse {files.get_path(file.name)!r}: {error}") from error

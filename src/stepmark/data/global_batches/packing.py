@@ -10,7 +10,6 @@ import numpy as np
 
 from stepmark.data.global_batches.plan_reader import PlanReader
 from stepmark.data.global_batches.plans import MixPlanner
-from stepmark.data.global_batches.window_readers import WindowMemory
 from stepmark.data.global_draws import read_for_packing
 from stepmark.data.layout import IntArray
 from stepmark.data.order.packing import PackedSource, PackedStream, list_documents
@@ -34,12 +33,11 @@ class _DocumentReader:
         source: PackedSource,
         start: Position,
         positions: IntArray,
-        memory: WindowMemory,
         cancelled: threading.Event,
     ) -> None:
         settings = source.documents.settings
         self._planner = MixPlanner(source.documents, start, positions)
-        self._reader = PlanReader(source.documents, memory, cancelled)
+        self._reader = PlanReader(source.documents, cancelled)
         ends = [
             min(source.count_documents(start, s), _UNLIMITED_POSITION) for s in settings.streams
         ]
@@ -100,13 +98,12 @@ class PackedStreams(RecordStream):
         start: Position,
         offsets: Iterable[int],
         cursors: list[Any] | None,
-        memory: WindowMemory,
         cancelled: threading.Event,
     ) -> None:
         streams = source.documents.settings.streams
         cursors = cursors or [{}] * len(streams)
         positions = np.array([cursor.get("document", 0) for cursor in cursors], np.int64)
-        reader = _DocumentReader(source, start, positions, memory, cancelled)
+        reader = _DocumentReader(source, start, positions, cancelled)
         feed = _DocumentFeed(reader, source.prefetches_documents)
         self._sequence_length = source.dataset.sequence_length
         self._streams = [

@@ -7,15 +7,14 @@ from itertools import chain
 import numpy as np
 
 from stepmark.data.global_batches.plans import Plan, sort_small_integers
-from stepmark.data.global_batches.window_readers import (
-    FileReader,
-    UserReader,
-    WindowMemory,
-    select_records,
-)
 from stepmark.data.layout import IntArray
 from stepmark.data.order.mixing import MixedSource, interleave_chunks
 from stepmark.data.order.streams import NO_IDS, Chunk, EpochSource
+from stepmark.data.order.window_readers import (
+    FileReader,
+    UserReader,
+    select_records,
+)
 
 ReadPacked = Callable[[IntArray], Chunk]
 """Takes ascending indexes of the rank's streams, and returns the next sequence for each item."""
@@ -27,7 +26,6 @@ class PlanReader:
     def __init__(
         self,
         source: EpochSource | MixedSource,
-        memory: WindowMemory,
         cancelled: threading.Event,
         packed: Mapping[int, ReadPacked] | None = None,
     ) -> None:
@@ -38,7 +36,7 @@ class PlanReader:
         self._users: dict[int, UserReader] = {}
         for index, inner in enumerate(sources):
             if isinstance(inner, EpochSource) and inner.layout.create_loader:
-                self._files[index] = FileReader(inner, memory, cancelled)
+                self._files[index] = FileReader(inner, cancelled)
             elif isinstance(inner, EpochSource):
                 self._users[index] = UserReader(inner, cancelled)
         self.has_only_files = len(self._files) == len(sources)

@@ -8,7 +8,7 @@ from typing import Protocol
 
 import numpy as np
 
-from stepmark.data.global_batches.windows import EpochWindows, Window, divide_epoch
+from stepmark.data.global_batches.windows import EpochWindows, LaneWindow, divide_epoch
 from stepmark.data.layout import IntArray, compute_starts, concatenate_ranges
 from stepmark.data.order.mix_schedule import AccumulatorSchedule
 from stepmark.data.order.mixing import MixedSource
@@ -30,7 +30,7 @@ class Part:
 
     dataset: int
     lane: int = 0
-    window: Window | None = None
+    window: LaneWindow | None = None
     is_last: bool = False
 
 
@@ -80,13 +80,13 @@ class DatasetPlanner:
             before, after = count_epoch_starts(index), count_epoch_starts(index + 1)
             return EpochWindows(source, start.restart_count, start.epoch + index, before, after)
 
-        def generate_windows(lane: range, streams: range, counts: IntArray) -> Iterator[Window]:
+        def generate_windows(lane: range, streams: range, counts: IntArray) -> Iterator[LaneWindow]:
             for index in count(first_epoch):
                 yield from create_epoch(index).generate_windows(lane, streams, counts)
 
         self._dataset = dataset
         self._counts = counts
-        self._lanes: list[tuple[slice, Iterator[Window], list[Window]]] = []
+        self._lanes: list[tuple[slice, Iterator[LaneWindow], list[LaneWindow]]] = []
         own, size = (
             source.settings.streams,
             source.settings.stream_count // (source.lane_count or 1),

@@ -12,7 +12,6 @@ import numpy as np
 from stepmark.data.global_batches.packing import PackedStreams
 from stepmark.data.global_batches.plan_reader import PlanReader
 from stepmark.data.global_batches.plans import DatasetPlanner, MixPlanner, Planner
-from stepmark.data.global_batches.window_readers import WindowMemory
 from stepmark.data.global_batches.windows import divide_epoch
 from stepmark.data.layout import IntArray, divide_up
 from stepmark.data.order.mixing import EpochTracker, MixedSource
@@ -22,7 +21,7 @@ from stepmark.errors import DataError
 
 # The sizes of plans and reads share the cost of NumPy's calls. They do not affect the order.
 _PLAN_RECORDS = 2**15
-_MAX_PLAN_EPOCHS = 4
+_PLAN_GROWTH = 8
 _READ_RECORDS = 1024
 _READ_BYTES = 2**20
 _PART_RECORDS = 64
@@ -34,14 +33,13 @@ def create_global_stream(
 ) -> RecordStream:
     """Like RecordSource.create_stream, for ReadSettings.fixed_stream_count."""
     settings = source.list_epoch_sources()[0].settings
-    memory = WindowMemory(settings.max_window_bytes)
     if isinstance(source, PackedSource):
         offsets = [start.offset] * len(settings.streams)
-        return PackedStreams(source, start, offsets, cursor, memory, cancelled)
+        return PackedStreams(source, start, offsets, cursor, cancelled)
     if isinstance(source, MixedSource):
-        return _MixedStreams(source, start, cursor, memory, cancelled)
+        return _MixedStreams(source, start, cursor, cancelled)
     assert isinstance(source, EpochSource)
-    return _EpochStreams(source, start, memory, cancelled)
+    return _EpochStreams(source, start, cancelled)
 
 
 class _PlannedStreams(RecordStream):
@@ -60,10 +58,13 @@ class _PlannedStreams(RecordStream):
         self._planner = planner
         self._reader = reader
         batch_size = settings.batch_size * len(settings.streams)
-        # Each epoch of a dataset costs a window, so few are planned ahead.
-        epoch_records = min(inner.layout.record_count / inner.settings.share for inner in sources)
-        plan_records = _MAX_PLAN_EPOCHS * epoch_records / settings.context.world_size
-        self._plan_steps = max(1, int(min(_PLAN_RECORDS, plan_records) // batch_size))
+        # A plan covers about one window of each dataset at most. The first ones are shorter.
+        window_records = min(
+            inner.window_records / inner.settings.share / settings.context.world_size
+            for inner in sources
+        )
+        self._max_plan_steps = max(1, int(min(_PLAN_RECORDS, window_records) // batch_size))
+        self._plan_steps = 1
         read_records = _choose_read_records(sources) if reader.has_only_files else 0
         self._read_steps = max(1, read_records // batch_size)
         self._chunks: deque[Chunk] = deque()
@@ -94,6 +95,7 @@ class _PlannedStreams(RecordStream):
             if len(plan.parts) > 1:
                 plan.part_indexes = plan.part_indexes.reshape(shape).swapaxes(0, 1).ravel()
         self._reader.set_plan(plan)
+        self._plan_steps = min(_PLAN_GROWTH * self._plan_steps, self._max_plan_steps)
         self._planned_step_count, self._step_size = step_count, int(counts.sum())
         self._next_entry = 0
 
@@ -115,11 +117,9 @@ class _PlannedStreams(RecordStream):
 
 
 class _EpochStreams(_PlannedStreams):
-    def __init__(
-        self, source: EpochSource, start: Position, memory: WindowMemory, cancelled: threading.Event
-    ) -> None:
+    def __init__(self, source: EpochSource, start: Position, cancelled: threading.Event) -> None:
         planner = DatasetPlanner.create_single(source, start)
-        super().__init__(source, start, planner, PlanReader(source, memory, cancelled))
+        super().__init__(source, start, planner, PlanReader(source, cancelled))
         settings = source.settings
         self._sizes = divide_epoch(source.layout.record_count, settings.stream_count)[
             settings.streams
@@ -140,7 +140,6 @@ class _MixedStreams(_PlannedStreams):
         source: MixedSource,
         start: Position,
         cursor: list[list[Any]] | None,
-        memory: WindowMemory,
         cancelled: threading.Event,
     ) -> None:
         self._counts = np.full(len(source.settings.streams), source.settings.batch_size)
@@ -150,11 +149,9 @@ class _MixedStreams(_PlannedStreams):
             if isinstance(inner, PackedSource):
                 cursors = cursor and [stream[len(self._packed)] for stream in cursor]
                 offsets = planner.first_counts[index].tolist()
-                self._packed[index] = PackedStreams(
-                    inner, start, offsets, cursors, memory, cancelled
-                )
+                self._packed[index] = PackedStreams(inner, start, offsets, cursors, cancelled)
         read_packed = {index: streams.read_rows for index, streams in self._packed.items()}
-        super().__init__(source, start, planner, PlanReader(source, memory, cancelled, read_packed))
+        super().__init__(source, start, planner, PlanReader(source, cancelled, read_packed))
         self._epochs = EpochTracker(source, start.epoch)
 
     def get_epoch(self) -> int:

@@ -8,7 +8,6 @@ within each piece.
 
 from bisect import bisect_left
 from collections.abc import Iterator
-from functools import cached_property
 
 import numpy as np
 
@@ -22,6 +21,7 @@ from stepmark.data.order.record_order import (
     permute_range,
 )
 from stepmark.data.order.streams import EpochSource
+from stepmark.data.order.window import Window
 
 
 def divide_epoch(record_count: int, stream_count: int) -> IntArray:
@@ -62,7 +62,9 @@ class EpochWindows:
         self._sizes = after - before
         self._stream_starts = compute_starts(self._sizes)
 
-    def generate_windows(self, lane: range, streams: range, counts: IntArray) -> Iterator["Window"]:
+    def generate_windows(
+        self, lane: range, streams: range, counts: IntArray
+    ) -> Iterator["LaneWindow"]:
         """Yield the windows of `lane` in which `streams` have records beyond their `counts`."""
         share = range(*self._stream_starts[[lane.start, lane.stop]].tolist())
         if not share:
@@ -84,20 +86,16 @@ class EpochWindows:
             if piece_sizes[own].any():
                 position = share.start + start + int(piece_sizes[: own.start].sum())
                 first_counts = before + previous[own]
-                yield Window(self, position, first_counts, piece_sizes[own], counts, end - start)
+                yield LaneWindow(
+                    self, position, first_counts, piece_sizes[own], counts, end - start
+                )
 
 
-class Window:
-    """The pieces that some consecutive streams have in one window.
-
-    An *index* numbers their records, stream by stream, in the order of reading. An *offset* is into
-    the concatenated records of `blocks`.
+class LaneWindow(Window):
+    """The pieces that a rank's streams have in one window of a lane.
 
     Attributes:
         before, after: Each stream's count of the dataset's records, at the two ends of its piece.
-        starts: The index of each piece, followed by the end.
-        first_unread: The index at which the reading of each piece starts or resumes.
-        block_offsets: The offset of each block, followed by the end.
     """
 
     def __init__(
@@ -109,27 +107,21 @@ class Window:
         read_counts: IntArray,
         lane_record_count: int,
     ) -> None:
-        self.epoch = order.epoch
         self.before, self.after = before, before + sizes
-        self.starts = compute_starts(sizes)
-        self.first_unread = self.starts[:-1] + (read_counts - before).clip(0, sizes)
         self._order = order
-        self._positions = range(position, position + int(self.starts[-1]))
+        self._positions = range(position, position + int(sizes.sum()))
         self._index_bits = lane_record_count.bit_length()
         all_positions = range(order.layout.record_count)
         indexes = locate_blocks(
             order.block_positions, all_positions if order.is_uniform else self._positions
         )
-        self.blocks = order.blocks[indexes.start : indexes.stop]
         self._first_position = int(order.block_positions[indexes.start])
-        self.block_offsets = (
-            order.block_positions[indexes.start : indexes.stop + 1] - self._first_position
+        super().__init__(
+            order.layout, order.epoch, order.blocks[indexes.start : indexes.stop], sizes
         )
-        self._id_differences = order.layout.block_starts[self.blocks] - self.block_offsets[:-1]
+        self.first_unread = self.starts[:-1] + (read_counts - before).clip(0, sizes)
 
-    @cached_property
-    def offsets(self) -> IntArray:
-        """The offset for each index."""
+    def _compute_offsets(self) -> IntArray:
         order, positions = self._order, self._positions
         if order.is_uniform:
             offsets = permute_range(order.layout.record_count, "records", order.seed, order.epoch)
@@ -137,9 +129,6 @@ class Window:
         if order.seed is None:
             return np.arange(positions.start, positions.stop) - self._first_position
         return self._permute_blocks(order.seed)[self._permute_pieces(order.seed)]
-
-    def compute_ids(self, offsets: IntArray) -> IntArray:
-        return offsets + self._id_differences[self.block_offsets[1:].searchsorted(offsets, "right")]
 
     def _permute_blocks(self, seed: int) -> IntArray:
         """Return the offset for each position. Record i of n in a block is (a * i + b) mod n."""

@@ -22,6 +22,7 @@ from stepmark.data.order.streams import (
     RecordSource,
     RecordStream,
 )
+from stepmark.data.order.window_readers import LimitedEpochReader
 
 
 class MixedSource(RecordSource):
@@ -97,11 +98,13 @@ class MixedSource(RecordSource):
     ) -> RecordStream:
         context, streams = self.settings.context, list[RecordStream]()
         counts = self.schedule.count_all_records(start.offset * context.world_size)
-        self.prepare_epochs(self.count_epochs(start.offset * context.world_size))
+        self.prepare_epochs(epochs := self.count_epochs(start.offset * context.world_size))
         for index, source in enumerate(self.sources):
             position = replace(start, offset=int(counts[index, context.rank]))
             if isinstance(source, EpochSource):
-                streams.append(_RepeatingStream(self, index, source, position, cancelled))
+                streams.append(
+                    _RepeatingStream(self, index, source, position, epochs[index], cancelled)
+                )
             else:
                 streams.append(source.create_stream(position, cursor and cursor[index], cancelled))
         return _MixedStream(self, streams, start)
@@ -167,19 +170,29 @@ class _RepeatingStream(RecordStream):
         index: int,
         source: EpochSource,
         start: Position,
+        epoch: int,
         cancelled: threading.Event,
     ) -> None:
         self._mix = mix
+        self._known_epoch = (
+            epoch,
+            int(mix.count_epoch_starts(index, epoch + 1)[mix.settings.context.rank]),
+        )
+        """The dataset's epoch at `start`, and this rank's position at its end."""
         self._schedule = mix.schedule
         self._rank = mix.settings.context.rank
         self._index = index
         self._record_count = source.layout.record_count
         self._first_epoch = start.epoch
         self._position = start.offset
-        self._reader = EpochReader(source, start.restart_count, cancelled)
+        is_limited = source.settings.memory.limits_rank_windows and source.layout.create_loader
+        create_reader = LimitedEpochReader if is_limited else EpochReader
+        self._reader = create_reader(source, start.restart_count, cancelled)
         self._reader_epoch = 0
 
     def get_epoch(self) -> int:
+        if self._position < self._known_epoch[1]:
+            return self._known_epoch[0]
         global_position = self._schedule.locate_record(self._index, self._position)
         counts = self._schedule.count_records(self._index, global_position)
         return int(counts.sum()) // self._record_count

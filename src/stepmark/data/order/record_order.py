@@ -95,15 +95,17 @@ class EpochOrder:
         """Return the records at `positions`, split at window boundaries."""
         segments = []
         while positions:
-            if self._window is None or positions.start not in self._window_positions:
-                self._window = None  # Free the old tables before computing the new ones.
-                self._window = self._compute_window(positions.start)
-            window = self._window
-            start = positions.start - self._window_positions.start
-            part = slice(start, start + len(positions))
-            segments.append(Segment(window.blocks, window.offsets[part], window.ids[part]))
+            segments.append(self.compute_first_segment(positions))
             positions = positions[len(segments[-1].ids) :]
         return segments
+
+    def compute_first_segment(self, positions: range) -> Segment:
+        if self._window is None or positions.start not in self._window_positions:
+            self._window = None  # Free the old tables before computing the new ones.
+            self._window = self._compute_window(positions.start)
+        start = positions.start - self._window_positions.start
+        window, part = self._window, slice(start, start + len(positions))
+        return Segment(window.blocks, window.offsets[part], window.ids[part])
 
     def _compute_window(self, position: int) -> Segment:
         index = int(np.searchsorted(self._window_starts, position, side="right")) - 1

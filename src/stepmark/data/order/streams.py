@@ -3,7 +3,7 @@
 import threading
 from abc import ABC, abstractmethod
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from itertools import compress
 from typing import Any
@@ -17,13 +17,14 @@ from stepmark.data.order.lanes import choose_global_blocks, choose_lane_count
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.record_order import EpochOrder, compute_rank_range
 from stepmark.data.order.records import replace_row_tuples
-from stepmark.data.rules import get_rules_version
+from stepmark.data.order.window_memory import WindowMemory
+from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.skipping import is_skippable, read_valid_records
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
 NO_IDS = np.empty(0, np.int64)
-DEFAULT_MAX_WINDOW_BYTES = 512 * 2**20
+_MAX_MIX_WINDOW_BYTES = 256 * 2**20  # It determines the record order.
 
 # Ids, the epoch of each record in its own dataset, and the records. A skipped record has a
 # negative id and an epoch, but no entry in the records.
@@ -45,7 +46,7 @@ class ReadSettings:
         prefetch: None prefetches only the sources that are pure.
         fixed_stream_count: That of a global batch. With None, each rank is one stream.
         share: The dataset's fraction of the loader's records.
-        max_window_bytes: The memory for the windows of all of a rank's datasets.
+        dataset_count: The loader's datasets, which share `memory`.
     """
 
     context: InputContext
@@ -58,7 +59,8 @@ class ReadSettings:
     prefetch: int | None = None
     fixed_stream_count: int | None = None
     share: float = 1.0
-    max_window_bytes: int = DEFAULT_MAX_WINDOW_BYTES
+    dataset_count: int = 1
+    memory: WindowMemory = field(default_factory=WindowMemory)
 
     @property
     def stream_count(self) -> int:
@@ -249,7 +251,21 @@ class EpochSource(RecordSource):
     def _choose_window_blocks(self) -> int:
         if self.settings.fixed_stream_count:
             return choose_global_blocks(self.layout, self.settings.share)
-        return self.layout.choose_window_blocks()
+        layout, dataset_count = self.layout, self.settings.dataset_count
+        count = layout.choose_window_blocks()
+        if dataset_count == 1 or layout.create_loader is None:
+            return count
+        limit = max(1, _MAX_MIX_WINDOW_BYTES // dataset_count // max(layout.block_bytes, 1))
+        defect = f"each of the {dataset_count} datasets of a mix holds a full window in memory"
+        return limit if limit < min(count, layout.block_count) and apply_rule(4, defect) else count
+
+    @property
+    def window_records(self) -> float:
+        return min(1, self.window_blocks / self.layout.block_count) * self.layout.record_count
+
+    @property
+    def window_bytes(self) -> int:
+        return min(self.window_blocks, self.layout.block_count) * self.layout.block_bytes
 
     @property
     def lane_count(self) -> int:

@@ -1,58 +1,25 @@
 """Reads the records of windows, with one memory limit for all datasets of a rank."""
 
-import logging
 import threading
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
-from stepmark.data.global_batches.windows import Window
 from stepmark.data.layout import (
-    MIN_WINDOW_BLOCKS,
     IntArray,
     Segment,
     WindowLoader,
     concatenate_ranges,
     group_offsets,
 )
-from stepmark.data.order.streams import Chunk, EpochSource, SegmentReader
+from stepmark.data.order.record_order import EpochOrder
+from stepmark.data.order.streams import NO_IDS, Chunk, EpochSource, SegmentReader
+from stepmark.data.order.window import RankWindow, Window
 from stepmark.data.skipping import read_valid_records
 from stepmark.errors import DataError
 
 _BUFFER_DIVISOR = 4
 """The records of the windows that do not fit may take this fraction of the limit in addition."""
-
-logger = logging.getLogger(__name__)
-
-
-@dataclass
-class WindowMemory:
-    """The blocks that a rank holds. It may always hold as many as a loader with batch_size."""
-
-    max_bytes: int
-    used_bytes: int = 0
-    block_count: int = 0
-    has_warned: bool = False
-
-    def reserve_blocks(self, block_count: int, block_bytes: int) -> bool:
-        is_too_large = self.used_bytes + block_count * block_bytes > self.max_bytes
-        if is_too_large and self.block_count + block_count > MIN_WINDOW_BLOCKS:
-            if not self.has_warned:
-                logger.warning(
-                    "the loader's blocks do not fit in max_window_bytes=%d, so it reads some of "
-                    "them several times. Raise max_window_bytes if the steps wait for input.",
-                    self.max_bytes,
-                )
-            self.has_warned = True
-            return False
-        self.used_bytes += block_count * block_bytes
-        self.block_count += block_count
-        return True
-
-    def release_blocks(self, block_count: int, block_bytes: int) -> None:
-        self.used_bytes -= block_count * block_bytes
-        self.block_count -= block_count
 
 
 def select_records(ids: IntArray, records: Any, entries: IntArray) -> tuple[IntArray, Any]:
@@ -68,13 +35,11 @@ def select_records(ids: IntArray, records: Any, entries: IntArray) -> tuple[IntA
 class FileWindowReader:
     """Holds the window's blocks if they fit. Otherwise it holds the next records of each stream."""
 
-    def __init__(
-        self, source: EpochSource, window: Window, loader: WindowLoader, memory: WindowMemory
-    ) -> None:
+    def __init__(self, source: EpochSource, window: Window, loader: WindowLoader) -> None:
         self._source = source
         self._window = window
         self._loader = loader
-        self._memory = memory
+        self._memory = memory = source.settings.memory
         self._blocks: Any = None
         settings = source.settings
         buffer_bytes = settings.share * memory.max_bytes / _BUFFER_DIVISOR / len(settings.streams)
@@ -83,26 +48,22 @@ class FileWindowReader:
         self._buffer: tuple[IntArray, IntArray, Any] | None = None
         """Ascending indexes, their ids and their records."""
 
+    def __del__(self) -> None:
+        self._memory.release_blocks(id(self))
+
     def read_chunk(self, indexes: IntArray) -> Chunk:
         window, block_bytes = self._window, self._source.layout.block_bytes
-        if self._blocks is None and self._memory.reserve_blocks(len(window.blocks), block_bytes):
+        if self._blocks is None and self._memory.reserve_blocks(
+            id(self), len(window.blocks), block_bytes
+        ):
             self._buffer = None
-            try:
-                self._blocks = self._loader.load_window(window.blocks)
-            except BaseException:
-                self._memory.release_blocks(len(window.blocks), block_bytes)
-                raise
+            self._blocks = self._loader.load_window(window.blocks)
         if self._blocks is None:
             ids, records = self._read_buffered(indexes)
         else:
             offsets = window.offsets[indexes]
             ids, records = self._take_records(self._blocks, offsets, window.compute_ids(offsets))
         return ids, [window.epoch] * len(ids), records
-
-    def release(self) -> None:
-        if self._blocks is not None:
-            self._memory.release_blocks(len(self._window.blocks), self._source.layout.block_bytes)
-        self._blocks = self._buffer = None
 
     def _take_records(self, blocks: Any, offsets: IntArray, ids: IntArray) -> tuple[IntArray, Any]:
         if not self._source.settings.skip_malformed:
@@ -153,11 +114,8 @@ class FileWindowReader:
 class FileReader:
     """A file dataset. Each lane has its own loader, which may be in the middle of a file."""
 
-    def __init__(
-        self, source: EpochSource, memory: WindowMemory, cancelled: threading.Event
-    ) -> None:
+    def __init__(self, source: EpochSource, cancelled: threading.Event) -> None:
         self._source = source
-        self._memory = memory
         self._cancelled = cancelled
         self._loaders: dict[int, WindowLoader] = {}
         self._windows: dict[Window, FileWindowReader] = {}
@@ -166,19 +124,58 @@ class FileReader:
 
     def read_chunk(self, lane: int, window: Window, indexes: IntArray) -> Chunk:
         if (reader := self._windows.get(window)) is None:
-            reader = FileWindowReader(self._source, window, self._obtain_loader(lane), self._memory)
+            reader = FileWindowReader(self._source, window, self._obtain_loader(lane))
             self._windows[window] = reader
         return reader.read_chunk(indexes)
 
     def release_window(self, window: Window) -> None:
-        if reader := self._windows.pop(window, None):
-            reader.release()
+        self._windows.pop(window, None)
 
     def _obtain_loader(self, lane: int) -> WindowLoader:
         if lane not in self._loaders:
             assert self._source.layout.create_loader is not None
             self._loaders[lane] = self._source.layout.create_loader(self._cancelled)
         return self._loaders[lane]
+
+
+class LimitedEpochReader:
+    """An EpochReader for a file dataset whose windows may not fit."""
+
+    def __init__(self, source: EpochSource, restart_count: int, cancelled: threading.Event) -> None:
+        self._source = source
+        self._seed = source.derive_seed(restart_count)
+        self._reader = FileReader(source, cancelled)
+        self._unread = range(0)
+        self._window: Window | None = None
+        self._index = 0
+
+    @property
+    def remaining_count(self) -> int:
+        return len(self._unread)
+
+    def seek(self, epoch: int, share: range, offset: int) -> None:
+        source = self._source
+        self._order = EpochOrder(source.layout, self._seed, epoch, source.window_blocks, share)
+        self._unread = share[offset:]
+
+    def read_records(self, count: int) -> tuple[IntArray, Any]:
+        """It may return fewer records at the end of a window too."""
+        if not count:
+            return NO_IDS, self._reader.empty_records[:]
+        if self._window is None:
+            segment = self._order.compute_first_segment(self._unread)
+            self._window, self._index = (
+                RankWindow(self._source.layout, self._order.epoch, segment),
+                0,
+            )
+        window = self._window
+        indexes = np.arange(self._index, min(self._index + count, len(window.offsets)))
+        ids, _, records = self._reader.read_chunk(0, window, indexes)
+        self._unread, self._index = self._unread[len(ids) :], self._index + len(ids)
+        if self._index == len(window.offsets):
+            self._reader.release_window(window)
+            self._window = None
+        return ids, records
 
 
 class UserReader:
