@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from stepmark.cli import benchmark, inspect, operate, run, tools
+from stepmark.cli import benchmark, inspect, operate, records, run, tools
 from stepmark.cli.display import escape_controls
 from stepmark.cli.help_panels import PanelCommand, PanelGroup
 from stepmark.errors import StepmarkError, UsageError, redact_credentials
@@ -31,6 +31,8 @@ COMMANDS = {
         "export": tools.export_checkpoint,
         "checkpoints": inspect.list_checkpoints,
         "archive": tools.archive_checkpoint,
+        "records": records.list_records,
+        "audit": records.audit_input,
     },
     "Change a job": {
         "checkpoint": operate.save_checkpoint,

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from stepmark.data.history.periods import History, Period, describe_settings, extend_history
 from stepmark.data.order.streams import Position, ReadSettings, RecordSource
 from stepmark.errors import MismatchError
 
@@ -31,6 +32,7 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
             with an item for each of the rank's streams.
         is_synchronous: User code draws from a global generator, so it must run between steps.
         window_blocks: The window size of each dataset, which changed records may no longer imply.
+        history: What `stepmark records` and `stepmark audit` read. Only rank 0 has it.
     """
 
     step: int
@@ -41,6 +43,7 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
     stream: Any = None
     is_synchronous: bool = False
     window_blocks: list[int] = []
+    history: History | None = None
 
 
 def decode_cursor(
@@ -106,6 +109,17 @@ def adapt_cursor(
             "start of the record order"
         )
     return replace(cursor, position=position, skip_steps=skip_steps)
+
+
+def record_period(
+    cursor: Cursor, saved_position: Position, source: RecordSource, settings: ReadSettings
+) -> Cursor:
+    """`cursor` is the result of adapt_cursor for one at `saved_position`."""
+    if settings.context.rank:  # After a resize, it may have got the cursor of rank 0.
+        return replace(cursor, history=None)
+    input_settings = describe_settings(source, settings, cursor.skip_steps)
+    period = Period(cursor.step, cursor.position, saved_position, input_settings)
+    return replace(cursor, history=extend_history(cursor.history, period, source))
 
 
 def _restart_epoch(cursor: Cursor, settings: ReadSettings) -> Cursor:

@@ -144,6 +144,7 @@ def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS
         block_starts=block_starts,
         block_bytes=0,
         create_reader=lambda cancelled: _create_reader(dataset),
+        shard_starts=shard_starts,
     )
 
 

@@ -60,6 +60,8 @@ class DatasetLayout:
         block_starts: The first record id of each block, followed by the record count.
         block_bytes: The approximate size of a full block in memory.
         create_reader: Takes an event that cancels pending reads. A reader serves one thread.
+        shard_starts: The first record id of each shard, followed by the record count.
+        list_paths: Returns the path of each shard. None for a user's dataset.
         create_loader: Like create_reader. None for a user's dataset.
         read_ahead_records: Smaller batches are read together, to share the cost of a call.
             It is 0 unless the records are lists.
@@ -76,6 +78,8 @@ class DatasetLayout:
     block_starts: IntArray
     block_bytes: int
     create_reader: Callable[[threading.Event], RecordReader]
+    shard_starts: IntArray
+    list_paths: Callable[[], list[str]] | None = None
     create_loader: Callable[[threading.Event], WindowLoader] | None = None
     read_ahead_records: int = 0
     sequential_runs: IntArray | None = None

@@ -18,7 +18,7 @@ from stepmark.data.compositions import (
     check_dataset,
     list_inner_datasets,
 )
-from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor, restore_windows
+from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor, record_period, restore_windows
 from stepmark.data.generated import check_versions
 from stepmark.data.opening import check_packing_options, has_user_code, open_source
 from stepmark.data.order.streams import (
@@ -196,8 +196,10 @@ class Loader:
             datasets = filter(has_user_code, list_inner_datasets(self._dataset))
             check_versions(datasets, settings.context.accepted_changes)
         saved = restore_windows(saved, source, settings)
+        first_position = Position() if cursor is None and not step else saved.position
+        adapted = adapt_cursor(saved, source, settings, self._skip_steps)
         self._reader = BatchReader(
-            schedule, adapt_cursor(saved, source, settings, self._skip_steps)
+            schedule, record_period(adapted, first_position, source, settings)
         )
         self._is_started = True
 

@@ -46,6 +46,7 @@ def open_user_dataset(dataset: Dataset, context: InputContext) -> DatasetLayout:
                     fingerprint=layout.fingerprint,
                     create_reader=layout.create_reader,
                     create_loader=None,
+                    list_paths=None,
                     read_ahead_records=0,
                 )
         if context.sampler_version == 1 or not layout.record_count:

@@ -138,6 +138,8 @@ class FileDataset(ABC, Generic[WindowT]):
             block_starts=index.block_starts,
             block_bytes=index.payload_bytes_per_block,
             create_reader=create_reader,
+            shard_starts=index.block_starts[index.first_blocks],
+            list_paths=lambda: [self._files.get_path(s.file.name) for s in index.data.shards],
             create_loader=create_reader,
             read_ahead_records=min(read_ahead_records, self.max_read_ahead_records),
             sequential_runs=index.first_blocks if index.is_compressed else None,

@@ -10,7 +10,6 @@ import numpy as np
 
 from stepmark.data.global_batches.windows import EpochWindows, LaneWindow, divide_epoch
 from stepmark.data.layout import IntArray, compute_starts, concatenate_ranges
-from stepmark.data.order.mix_schedule import AccumulatorSchedule
 from stepmark.data.order.mixing import MixedSource
 from stepmark.data.order.streams import EpochSource, Position
 
@@ -144,7 +143,6 @@ class MixPlanner:
     """
 
     def __init__(self, source: MixedSource, start: Position, positions: IntArray) -> None:
-        assert isinstance(source.schedule, AccumulatorSchedule)
         self._schedule = source.schedule
         self._streams = np.array(source.settings.streams)
         self._positions = positions

@@ -1,5 +1,6 @@
 """Which dataset of a mix supplies each position of each rank.
 
+With a global batch, the "ranks" of this module are its streams.
 The ranks are out of phase, so that a step is mixed across them even if its batches are small.
 Position p of rank r has the global position p * world_size + r. A dataset's epochs follow each
 other in the order of global positions. See journal/mix-order.md.
@@ -35,13 +36,25 @@ class MixSchedule(ABC):
     def get_datasets(self, position: int, count: int) -> IntArray:
         """Return the dataset indexes of `count` positions of this rank."""
 
+    @abstractmethod
+    def get_datasets_at(self, ranks: IntArray, positions: IntArray) -> IntArray:
+        """Return the dataset index of each pair of a rank and a position below 2**50."""
+
+    @abstractmethod
+    def count_records_at(self, ranks: IntArray, positions: IntArray) -> IntArray:
+        """For each dataset, count its records before such pairs, whose ranks are distinct."""
+
+    @abstractmethod
+    def find_position(self, dataset: int, rank: int, index: int) -> int:
+        """Return the position at which `rank` has its record `index` of `dataset`."""
+
     def count_records(self, dataset: int, global_position: int) -> IntArray:
         """Return how many records of `dataset` each rank has before `global_position`."""
         return self._count_before(dataset, -((self._ranks - global_position) // len(self._ranks)))
 
     def locate_record(self, dataset: int, index: int) -> int:
         """Return the global position at which this rank has had `index` records of `dataset`."""
-        return self._find_position(dataset, index) * len(self._ranks) + self._rank
+        return self.find_position(dataset, self._rank, index) * len(self._ranks) + self._rank
 
     def count_all_records(self, global_position: int) -> IntArray:
         """Return count_records of every dataset."""
@@ -105,10 +118,6 @@ class MixSchedule(ABC):
     def _count_before(self, dataset: int, positions: IntArray) -> IntArray:
         """Count the records of `dataset` before each rank's position."""
 
-    @abstractmethod
-    def _find_position(self, dataset: int, index: int) -> int:
-        """Return this rank's position of its record `index` of `dataset`."""
-
 
 class AccumulatorSchedule(MixSchedule):
     """Each dataset, the rarest first, takes its ratio of the positions that are left.
@@ -149,7 +158,6 @@ class AccumulatorSchedule(MixSchedule):
         return datasets
 
     def get_datasets_at(self, ranks: IntArray, positions: IntArray) -> IntArray:
-        """Return the dataset index of each pair of a rank and a position below 2**50."""
         datasets, unassigned = np.full(len(ranks), self._datasets[-1]), np.arange(len(ranks))
         for dataset, (ratio, phases) in zip(self._datasets[:-1], self._stages, strict=False):
             taken_counts, fractions = _multiply_add(positions, ratio, phases[ranks])
@@ -160,7 +168,6 @@ class AccumulatorSchedule(MixSchedule):
         return datasets
 
     def count_records_at(self, ranks: IntArray, positions: IntArray) -> IntArray:
-        """For each dataset, count its records before the pairs of get_datasets_at."""
         counts = np.empty((len(self._datasets), len(ranks)), np.int64)
         for dataset, (ratio, phases) in zip(self._datasets, self._stages, strict=True):
             counts[dataset] = _multiply_add(positions, ratio, phases[ranks])[0]
@@ -211,10 +218,10 @@ class AccumulatorSchedule(MixSchedule):
             differences = (differences * ratio + fraction + phases) >> _FRACTION_BITS
         return count + differences
 
-    def _find_position(self, dataset: int, index: int) -> int:
+    def find_position(self, dataset: int, rank: int, index: int) -> int:
         count = index + 1
         for ratio, phases in reversed(self._paths[dataset]):
-            count = divide_up(count * _ONE - int(phases[self._rank]), ratio)
+            count = divide_up(count * _ONE - int(phases[rank]), ratio)
         return count - 1
 
 
@@ -248,14 +255,23 @@ class TableSchedule(MixSchedule):
         start = (position + self._offset) % len(self._table)
         return self._table[np.arange(start, start + count) % len(self._table)]
 
+    def get_datasets_at(self, ranks: IntArray, positions: IntArray) -> IntArray:
+        return np.asarray(self._table[(positions + self._offsets[ranks]) % len(self._table)])
+
+    def count_records_at(self, ranks: IntArray, positions: IntArray) -> IntArray:
+        all_positions = np.zeros_like(self._ranks)
+        all_positions[ranks] = positions
+        datasets = range(len(self.weights))
+        return np.array([self._count_before(index, all_positions)[ranks] for index in datasets])
+
     def _count_before(self, dataset: int, positions: IntArray) -> IntArray:
         entries = self._entries[dataset]
         periods, remainders = np.divmod(positions + self._offsets, len(self._table))
         counts = periods * len(entries) + entries.searchsorted(remainders)
         return np.asarray(counts - self._skipped_counts[dataset])
 
-    def _find_position(self, dataset: int, index: int) -> int:
+    def find_position(self, dataset: int, rank: int, index: int) -> int:
         entries = self._entries[dataset]
-        index += int(self._skipped_counts[dataset][self._rank])
+        index += int(self._skipped_counts[dataset][rank])
         periods, entry = divmod(index, len(entries))
-        return periods * len(self._table) + int(entries[entry]) - self._offset
+        return periods * len(self._table) + int(entries[entry] - self._offsets[rank])

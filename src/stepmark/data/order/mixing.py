@@ -30,6 +30,7 @@ class MixedSource(RecordSource):
         self, sources: list[RecordSource], shares: list[float], settings: ReadSettings
     ) -> None:
         self.sources = sources
+        self.shares = shares
         self.settings = settings
         has_table = settings.context.sampler_version == 1 and not settings.fixed_stream_count
         create_schedule = TableSchedule if has_table else AccumulatorSchedule
@@ -41,19 +42,19 @@ class MixedSource(RecordSource):
             f"{weight:.12g} x ({source.fingerprint})"
             for weight, source in zip(self.schedule.weights, sources, strict=True)
         )
-        self._record_counts = {
+        self.record_counts = {
             index: source.layout.record_count
             for index, source in enumerate(sources)
             if isinstance(source, EpochSource)
         }
         self._epoch_starts: dict[tuple[int, int], IntArray] = {}
-        self._find_end = lru_cache(partial(_find_end, self.schedule, self._record_counts))
+        self._find_end = lru_cache(partial(_find_end, self.schedule, self.record_counts))
         self._last_epoch = 0, range(0)
 
     @property
     def order_digest(self) -> int:
         # A PackedDataset has its own cursor, which stays valid with other weights.
-        weights = self.schedule.weights if self._record_counts else ()
+        weights = self.schedule.weights if self.record_counts else ()
         return derive_key(*(source.order_digest for source in self.sources), *map(repr, weights))
 
     def list_epoch_sources(self) -> list[EpochSource]:
@@ -65,7 +66,7 @@ class MixedSource(RecordSource):
 
     def locate_epoch(self, global_position: int) -> tuple[int, float]:
         """Return the epoch of `global_position`, and the global position at which it ends."""
-        if not self._record_counts:
+        if not self.record_counts:
             return 0, math.inf
         epoch, positions = self._last_epoch
         if global_position not in positions:
@@ -77,7 +78,7 @@ class MixedSource(RecordSource):
     def count_epochs(self, global_position: int) -> dict[int, int]:
         """Return how often each unpacked dataset has been read before `global_position`."""
         totals = self.schedule.count_all_records(global_position).sum(axis=1).tolist()
-        return {index: totals[index] // count for index, count in self._record_counts.items()}
+        return {index: totals[index] // count for index, count in self.record_counts.items()}
 
     def prepare_epochs(self, epochs: dict[int, int]) -> None:
         """Compute the bounds of one epoch of each dataset together, which is much faster."""
@@ -110,7 +111,7 @@ class MixedSource(RecordSource):
         return _MixedStream(self, streams, start)
 
     def _divide_epochs(self, keys: list[tuple[int, int]]) -> list[IntArray]:
-        counts = [epoch * self._record_counts[index] for index, epoch in keys]
+        counts = [epoch * self.record_counts[index] for index, epoch in keys]
         return list(self.schedule.divide_records([index for index, _ in keys], counts))
 
 

@@ -1,5 +1,7 @@
 """The record order: a pure function of (dataset layout, seed, epoch, position)."""
 
+import copy
+
 import numpy as np
 
 from stepmark.data.layout import (
@@ -84,12 +86,30 @@ class EpochOrder:
         self.epoch = epoch
         self._seed = seed
         self._block_starts = layout.block_starts
-        self._blocks, block_positions = order_blocks(layout, seed, epoch, window_blocks)
-        self._share = share if share and layout.has_rank_windows else range(layout.record_count)
-        self._window_bounds = compute_window_bounds(block_positions, self._share, window_blocks)
-        self._window_starts = block_positions[self._window_bounds]
+        self._has_rank_windows = layout.has_rank_windows
+        self._window_blocks = window_blocks
+        self.blocks, self.block_positions = order_blocks(layout, seed, epoch, window_blocks)
+        self._form_windows(share)
+
+    def _form_windows(self, share: range | None) -> None:
+        positions = self.block_positions
+        self._share = share if share and self._has_rank_windows else range(positions[-1])
+        self._window_bounds = compute_window_bounds(positions, self._share, self._window_blocks)
+        self._window_starts = positions[self._window_bounds]
         self._window_positions = range(0)
         self._window: Segment | None = None
+
+    def select_share(self, share: range) -> "EpochOrder":
+        """Return the order for another `share`, without permuting the blocks again."""
+        order = copy.copy(self)
+        order._form_windows(share)
+        return order
+
+    def locate_window(self, position: int) -> range:
+        """Return the positions of the window that has `position`, within the share."""
+        index = int(np.searchsorted(self._window_starts, position, side="right")) - 1
+        start, stop = self._window_starts[index : index + 2].tolist()
+        return range(max(start, self._share.start), min(stop, self._share.stop))
 
     def compute_segments(self, positions: range) -> list[Segment]:
         """Return the records at `positions`, split at window boundaries."""
@@ -110,8 +130,8 @@ class EpochOrder:
     def _compute_window(self, position: int) -> Segment:
         index = int(np.searchsorted(self._window_starts, position, side="right")) - 1
         start, stop = self._window_starts[index : index + 2].tolist()
-        self._window_positions = range(max(start, self._share.start), min(stop, self._share.stop))
-        blocks = self._blocks[self._window_bounds[index] : self._window_bounds[index + 1]]
+        self._window_positions = self.locate_window(position)
+        blocks = self.blocks[self._window_bounds[index] : self._window_bounds[index + 1]]
         offsets = self._get_permutation(stop - start, f"window {index + self._window_bounds[0]}")
         if len(self._window_positions) < len(offsets):
             # Ranks that share a block divide its records by a permutation of that block.

@@ -348,6 +348,16 @@ def read_state(buffer: memoryview, builder_class: type[Builder] = Builder) -> ob
         return builder.get_object(structure.state)
 
 
+def read_cursor(buffer: memoryview) -> object:
+    """Return the saved input cursor, without building the state."""
+    with _report_corruption():
+        structure = migrate_structure(decode_structure(buffer), {})
+        roots = [structure.cursor] if type(structure.cursor) is tuple else []
+        builder, indexes = Builder(structure, None), sorted(list_reachable(structure.nodes, roots))
+        builder.build_nodes(indexes, _locate_regions(structure, buffer, indexes), {}, 1)
+        return builder.get_object(structure.cursor)
+
+
 def _locate_regions(
     structure: Structure, buffer: memoryview, indexes: Iterable[int]
 ) -> dict[int, int]:
