@@ -58,7 +58,7 @@ spec:
             - train.py:train
             - --workers=4
             - --keep-serving # A StatefulSet restarts a container that exits.
-            - --join=stepmark-0.stepmark,stepmark-1.stepmark,stepmark-2.stepmark
+            - --join=stepmark-0.stepmark,stepmark-1.stepmark,stepmark-2.stepmark,stepmark
             - --host=$(POD_NAME).stepmark
             - --dir=/var/lib/stepmark/run
           env:
@@ -67,8 +67,9 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
             - name: STEPMARK_TOKEN_FILE
               value: /etc/stepmark/token
-          resources:
+          resources: # A pod takes a second rank only if both fit in its memory limit.
             requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi}
           volumeMounts:
             - {name: data, mountPath: /var/lib/stepmark}
             - {name: token, mountPath: /etc/stepmark, readOnly: true}

@@ -20,6 +20,8 @@ stepmark_result_file="$stepmark_run_directory/exit-code-$SLURM_JOB_ID-${SLURM_RE
 stepmark_hosts=$(scontrol show hostnames)
 stepmark_batch_host=${SLURMD_NODENAME-}
 mkdir -p "$stepmark_result_file.exited"
+echo "$stepmark_hosts" >"$stepmark_run_directory/hosts.new" # For slurm-join.sbatch.
+mv "$stepmark_run_directory/hosts.new" "$stepmark_run_directory/hosts"
 if [ ! -e "$STEPMARK_TOKEN_FILE" ]; then
     (umask 077 && head -c 32 /dev/urandom | base64 >"$STEPMARK_TOKEN_FILE")
 fi

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.acceptance.machines import Machines
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import read_command_output, wait_until
 
 yaml = pytest.importorskip("yaml")
 MANIFEST = Path(__file__).parents[3] / "deploy" / "kubernetes.yaml"
@@ -28,6 +28,18 @@ def test_only_the_first_start_after_the_permission_may_create_the_job(tmp_path):
     (tmp_path / "create").touch()
     assert start_container() == ["node", "--create", *container["args"]]
     assert "--create" not in start_container()
+
+
+@pytest.mark.parametrize("name", ["kubernetes.yaml", "kubernetes-preemptible.yaml"])
+def test_pods_have_valid_options_and_find_each_other_through_the_service(name):
+    service, *_, stateful_set = yaml.safe_load_all(MANIFEST.with_name(name).read_text())
+    [container] = stateful_set["spec"]["template"]["spec"]["containers"]
+    options = dict(argument.partition("=")[::2] for argument in container["args"][1:])
+    help_text = read_command_output("node", "--help").decode()
+    assert [option for option in options if f"{option} " not in help_text] == []
+    assert options["--join"].split(",")[3:] == [service["metadata"]["name"]]
+    resources = container["resources"]
+    assert resources["limits"]["memory"] == resources["requests"]["memory"]
 
 
 def test_nodes_that_have_refused_empty_storage_can_create_the_job_after_a_restart(tmp_path):

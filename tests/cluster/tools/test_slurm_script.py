@@ -32,13 +32,13 @@ PROGRAMS = {
 }
 
 
-def run_script(directory, exit_codes, *arguments, **environment):
+def run_script(directory, exit_codes, *arguments, script=SCRIPT, **environment):
     for name, text in PROGRAMS.items():
         (directory / name).write_text(f"#!/bin/bash\n{text}\n")
         (directory / name).chmod(0o700)
     environment |= {"SLURM_JOB_NAME": "job", "SLURM_JOB_ID": "1", "EXIT_CODES": exit_codes}
     environment["PATH"] = f"{directory}:{os.environ['PATH']}"
-    command = ["bash", SCRIPT, *arguments]
+    command = ["bash", script, *arguments]
     return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
 
 
@@ -161,6 +161,25 @@ def test_requeue_forbids_creation(tmp_path):
     first = shlex.split(run_script(tmp_path, "0", *arguments).stdout)
     assert (first[0], first[-3:]) == ("none", arguments)
     assert run_script(tmp_path, "0", *arguments, SLURM_RESTART_COUNT="1").stdout.startswith("0 ")
+
+
+def test_joining_node_stores_nothing_and_cannot_create_the_job(tmp_path):
+    options = {"script": SCRIPT.with_name("slurm-join.sbatch"), "SLURMD_NODENAME": "d"}
+    assert "runs/job/hosts is missing" in run_script(tmp_path, "0", **options).stderr
+    run_script(tmp_path, "0")
+    result = run_script(tmp_path, "0", "a.py:train", "--", "x y", TASK_EXIT_CODE="75", **options)
+    own_options = [
+        "--host",
+        "d",
+        "--dir",
+        "runs/job/joined-1-0",
+        "--no-storage",
+        "a.py:train",
+        "--",
+    ]
+    arguments = shlex.split(result.stdout.replace("$'a\\nb\\nc'", "HOSTS"))
+    assert arguments == ["0", "node", "--join", "HOSTS", *own_options, "x y"]
+    assert result.returncode == 75
 
 
 def test_requeue_accepts_no_further_change(tmp_path):
