@@ -61,9 +61,8 @@ class Fleet:
 
     def get_host(self, index):
         """The process id keeps concurrent experiments apart."""
-        return f"127.{128 + os.getpid() % 127}.{(os.getpid() // 127 + index // 250) % 256}." + str(
-            2 + index % 250
-        )
+        high, low = divmod(os.getpid(), 127)
+        return f"127.{128 + low}.{(high + index // 250) % 256}.{2 + index % 250}"
 
     def create_job(self, machine_count, cores=None):
         """cores has the CPU of each machine."""

@@ -27,6 +27,7 @@ def train(worker):
     parser.add_argument("--steps", type=int, required=True)
     parser.add_argument("--state-mb", type=int, default=16)
     parser.add_argument("--sleep-seconds", type=float, default=0.0, help="in each step")
+    parser.add_argument("--sleep-deadline", type=float, default=float("inf"), help="Unix time")
     parser.add_argument("--hash-mb", type=int, default=0, help="CPU work of each step")
     parser.add_argument("--setup-seconds", type=float, default=0.0)
     options = parser.parse_args(worker.args)
@@ -37,7 +38,7 @@ def train(worker):
     record_count = worker.world_size * BATCH_SIZE * options.steps
     dataset = stepmark.GeneratedDataset(generate_records, record_count=record_count)
     for batch in worker.steps(state, stepmark.Loader(dataset, batch_size=BATCH_SIZE, seed=7)):
-        time.sleep(options.sleep_seconds)
+        time.sleep(options.sleep_seconds * (time.time() < options.sleep_deadline))
         for _ in range(options.hash_mb):
             hashlib.sha256(state["values"][:ROWS_PER_MEGABYTE])
         state["values"] += (batch.records * (2 * worker.rank + 1)).sum(keepdims=True)
