@@ -447,3 +447,8 @@ I did not read their replacements), the two archive refusals, the receiver count
   `skip_steps` with `batch_size` pass the `skip_world_size` that a new job needs.
 - `test_counts_and_positions_agree_with_the_enumeration` calls `find_end` with a mapping, and also checks the new methods. The planted bug
   `mix_position_not_restored` follows its line.
+- The simulator's checker and archive model compare with a reference that is resized where the record says, and accept a lower step only
+  after a rollback that the operator has requested. They now also check each step's worker count. The planted bug `incomplete_set` lowers
+  the count that the search now reads.
+- The stubs of `test_concurrent_output.py`, `move_replay.py` and `test_changed_buffers.py` follow renamed or new methods, and the refusal of
+  another `--workers` in `test_errors.py` names the job instead of the checkpoint. Their assertions are otherwise unchanged.

@@ -9,7 +9,7 @@ import stepmark.integrations.torch
 HEADER = "# API reference\n\nGenerated from the docstrings by `scripts/generate_reference.py`."
 FIRST_NAMES = ["Worker", "Loader", "Batch", "load_state"]
 # Stepmark constructs these classes and calls these members; a job does not.
-INTERNAL_CONSTRUCTORS = {"Worker", "Batch", "Dataset"}
+INTERNAL_CONSTRUCTORS = {"Worker", "Batch", "Dataset", "OldValues"}
 INTERNAL_MEMBERS = {
     "get_step_count",
     "invalidate",

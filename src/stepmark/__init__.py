@@ -29,6 +29,7 @@ if TYPE_CHECKING:
         TarDataset,
     )
     from stepmark.reader.state import load_state
+    from stepmark.state.resharding.old_values import OldValues
     from stepmark.worker.worker import Worker
 
 __all__ = [
@@ -44,6 +45,7 @@ __all__ = [
     "MismatchError",
     "MixedDataset",
     "NpyDataset",
+    "OldValues",
     "PackedDataset",
     "ParquetDataset",
     "ReplayError",
@@ -54,7 +56,11 @@ __all__ = [
     "Worker",
     "load_state",
 ]
-_MODULES = {"Worker": "stepmark.worker.worker", "load_state": "stepmark.reader.state"}
+_MODULES = {
+    "OldValues": "stepmark.state.resharding.old_values",
+    "Worker": "stepmark.worker.worker",
+    "load_state": "stepmark.reader.state",
+}
 
 if not TYPE_CHECKING:
 

@@ -35,8 +35,6 @@ class ArchiveStore:
         self.damaged_files: dict[str, bytes] = {}
         """What a read returns in place of the bytes that were written."""
         self._cluster = cluster
-        settings = cluster.settings
-        self._reference = job.compute_reference_run(settings.workers, settings.step_count)
 
     def list_steps(self, only_milestones: bool = False) -> list[int]:
         checkpoints = self.record.checkpoints if self.record else ()
@@ -74,7 +72,8 @@ class ArchiveStore:
             require(not missing, "milestone", f"the milestones {missing} are lost")
         state, step = record.archive, get_step(self.record)
         require((state.step or 0) <= step, "archive", f"step {state.step} is not archived")
-        if state.is_final and not state.final_error:
+        is_rolled_back = state.rollbacks and state.step is None
+        if state.is_final and not (state.final_error or is_rolled_back):
             is_complete = step == get_step(record) and self.record.outcome
             require(is_complete, "archive", f"the job ended with step {step} archived")
 
@@ -85,13 +84,22 @@ class ArchiveStore:
             return
         name = max(names, key=lambda name: list(map(int, name.partition(".")[2].split("-"))))
         earlier_step, milestones = get_step(self.record), self.list_steps(only_milestones=True)
+        rollback_count = len(self.record.archive.rollbacks) if self.record else 0
         self.record = record = decode_envelope(self.files[name], ControlRecord)
+        for _, target in record.archive.rollbacks[rollback_count:]:
+            earlier_step, milestones = (
+                min(earlier_step, target),
+                [s for s in milestones if s <= target],
+            )
+        reference = self._cluster.checker.get_reference(record)
         newest = self._cluster.checker.newest
         is_kept = get_step(record) >= min(earlier_step, newest.archive.step or 0)
         require(is_kept, "archive", f"{name} replaced step {earlier_step}")
         retained = {c.step for c in (*newest.checkpoints, *record.checkpoints) if c.is_milestone}
         require(retained.issuperset(milestones), "milestone", f"{name} lacks one of {milestones}")
         for checkpoint in record.checkpoints:
+            is_complete = len(checkpoint.parts) == len(reference.states[checkpoint.step])
+            require(is_complete, "archive", f"step {checkpoint.step} has a wrong worker count")
             contents = {
                 stored.key: self._read_object(stored) for stored in checkpoint.list_objects()
             }
@@ -100,12 +108,10 @@ class ArchiveStore:
                 if part.delta:
                     data = data[: job.SLOW_BLOCK_BYTES] + contents[part.delta.key]
                 data = assemble_part(data, part, checkpoint.get_shared_contents(rank), contents)
-                is_equal = (
-                    job.decode_part(data).state == self._reference.states[checkpoint.step][rank]
-                )
+                is_equal = job.decode_part(data).state == reference.states[checkpoint.step][rank]
                 require(is_equal, "archive", f"step {checkpoint.step} has a wrong state")
-        for rank, size in enumerate(self._reference.output_sizes[get_step(record)]):
-            expected = self._reference.outputs[rank][:size]
+        for rank, size in enumerate(reference.output_sizes[get_step(record)]):
+            expected = reference.outputs[rank][:size]
             output = b"".join(
                 expected[s.offset :][: s.size]
                 if s.is_gap and self._cluster.checker.accepts_lost_output

@@ -61,14 +61,18 @@ class Checker:
         self.accepts_lost_output = False
         self.start_steps: dict[int, int] = {}
         """By generation."""
+        self.requested_rollbacks: set[int] = set()
+        self.permitted_counts = {world_size}
+        """Those to which an operator has asked to resize the job."""
         self._loop = loop
         self._world_size, self._step_count, self._keep_count = world_size, step_count, keep_count
-        self._reference = job.compute_reference_run(world_size, step_count)
         self._encoded: dict[Version, tuple[bytes, bytes]] = {}
         self._sync_nodes: dict[bytes, set[int]] = defaultdict(set)
         self._committed_contents: dict[int, bytes] = {}
         self._first_commits: dict[int, ControlRecord] = {}
         self._last_commits: dict[int, ControlRecord] = {}
+        self._running_commits: dict[int, ControlRecord] = {}
+        """The last before the outcome. The workers may outlive that, and even a rollback."""
         self._contents: dict[ObjectKey, bytes] = {}
         self._prepare_times: dict[tuple[int, int], float] = {}
         self._loss_times: dict[tuple[int, FragmentId], float] = {}
@@ -82,11 +86,16 @@ class Checker:
         self._collected_keys: set[ObjectKey] = set()
         self._checked_keys: set[ObjectKey] = set()
         self._sessions: set[tuple[int, int]] = set()
-        self._returned_ranks: set[int] = set()
+        self._returned_ranks: dict[int, set[int]] = defaultdict(set)
+        """By the worker count."""
         self._buffer_steps: dict[tuple[int, int], dict[int, int]] = defaultdict(dict)
         """By generation and rank, and then by buffer index: the step that the worker wrote."""
         self._set_steps: dict[int, int] = defaultdict(int)
         """By generation: the newest step that was logged as a local set or as a commit."""
+
+    def get_reference(self, record: ControlRecord) -> job.ReferenceRun:
+        """Return the failure-free run that is resized where record says."""
+        return job.compute_reference_run(self._world_size, self._step_count, record.index.resizes)
 
     def observe_sync(self, before: AcceptorState, after: AcceptorState) -> None:
         require(
@@ -140,7 +149,8 @@ class Checker:
         """A failure during the write must find the logged set, or a newer one, in other buffers."""
         steps, set_step = self._buffer_steps[generation, rank], self._set_steps[generation]
         if steps.pop(buffer_index, None) == set_step:
-            ranks = (self._buffer_steps[generation, r].values() for r in range(self._world_size))
+            world_size = self._running_commits[generation].world_size
+            ranks = (self._buffer_steps[generation, r].values() for r in range(world_size))
             newest_step = max(set(steps.values()).intersection(*ranks), default=0)
             require(newest_step > set_step, "buffer", f"step {step} overwrote the newest set")
         steps[buffer_index] = step
@@ -177,27 +187,37 @@ class Checker:
         require(is_first, "fencing", f"rank {rank} ran twice in generation {generation}")
         self._sessions.add((generation, rank))
 
-    def observe_start(self, generation: int, rank: int, step: int, state: int) -> None:
+    def observe_start(
+        self, generation: int, rank: int, world_size: int, step: int, state: int
+    ) -> None:
         self.start_steps[generation] = step
-        earlier = [get_step(r) for g, r in self._last_commits.items() if g < generation]
         # Between the two, the generation may have committed its predecessor's local snapshots.
-        first, last = self._first_commits.get(generation), self._last_commits.get(generation)
+        first, last = self._first_commits.get(generation), self._running_commits.get(generation)
+        earlier = [
+            self._get_kept_step(r, last) for g, r in self._last_commits.items() if g < generation
+        ]
         require(
-            step == get_step(last) >= get_step(first) >= max(earlier, default=0),
+            step == get_step(last) >= self._get_kept_step(first, last) >= max(earlier, default=0),
             "newest",
             f"generation {generation} starts at step {step}, after commits of {earlier}",
         )
-        is_equal = state == self._reference.states[step][rank]
+        saved_states = self.get_reference(self._running_commits[generation]).states[step]
+        is_equal = state == job.reshard_states(saved_states, world_size)[rank]
         require(is_equal, "exactly_once", f"rank {rank} restored a wrong state at step {step}")
+
+    def observe_step(self, generation: int, world_size: int, step: int) -> None:
+        expected = len(self.get_reference(self._running_commits[generation]).start_states[step])
+        require(world_size == expected, "resize", f"step {step} ran with {world_size} workers")
 
     def observe_set_upload(self, set_generation: int, generation: int) -> None:
         later = [other for other in self.start_steps if set_generation < other < generation]
         require(not later, "fencing", f"a set of generation {set_generation} outlived {later}")
 
-    def observe_return(self, rank: int, state: int) -> None:
-        is_equal = state == self._reference.states[-1][rank]
+    def observe_return(self, generation: int, rank: int, state: int) -> None:
+        states = self.get_reference(self._running_commits[generation]).start_states[-1]
+        is_equal = state == states[rank]
         require(is_equal, "exactly_once", f"rank {rank} returned with a wrong state")
-        self._returned_ranks.add(rank)
+        self._returned_ranks[len(states)].add(rank)
 
     def observe_commit_event(self, generation: int, step: int) -> None:
         is_committed = get_step(self._last_commits.get(generation)) == step
@@ -221,13 +241,14 @@ class Checker:
             is_intact = self._collected_keys.isdisjoint(objects)
             require(is_intact, "collection", f"{record.version} names a collected object")
         for checkpoint in record.checkpoints:
-            self._check_checkpoint(checkpoint)
+            self._check_checkpoint(checkpoint, self.get_reference(record))
         self._check_new_manifest(record)
         self._check_output(record)
         unlisted = replace(record, storage_nodes=())
         self._check_bounds(record, len(_encode_content(unlisted, record.member_process_ids)))
         if record.finished:
-            is_done = len(self._returned_ranks) == self._world_size
+            world_size = len(self.get_reference(record).start_states[-1])
+            is_done = len(self._returned_ranks[world_size]) == world_size
             require(is_done, "complete", f"finished with {self._returned_ranks} returned")
             require(get_step(record) == self._step_count, "complete", "finished before the end")
 
@@ -249,13 +270,33 @@ class Checker:
         require(is_same, "newest", f"sequence {sequence} was committed with two contents")
         self._first_commits.setdefault(generation, record)
         self._last_commits[generation] = record
+        if not record.outcome:
+            self._running_commits[generation] = record
         pairs = [(r, record) for g, r in self._last_commits.items() if g < generation]
         pairs += [(record, r) for g, r in self._first_commits.items() if g > generation]
         for earlier, later in pairs:
             if earlier.version.sequence > later.version.sequence:
                 raise Violation("newest", f"{later.version} lost the commit of {earlier.version}")
         if self.newest and record.version > self.newest.version:
-            require(get_step(record) >= get_step(self.newest), "newest", "the saved step fell")
+            kept_step = self._get_kept_step(self.newest, record)
+            require(get_step(record) >= kept_step, "newest", "the saved step fell")
+            self._check_resizes(self.newest, record)
+
+    def _get_kept_step(self, earlier: ControlRecord | None, later: ControlRecord | None) -> int:
+        """Return the step of earlier, unless an operator has rolled the job back before later."""
+        if earlier is None or later is None:
+            return get_step(earlier)
+        targets = {step for _, step in later.archive.rollbacks[len(earlier.archive.rollbacks) :]}
+        return min({get_step(earlier), *(targets & self.requested_rollbacks)})
+
+    def _check_resizes(self, earlier: ControlRecord, later: ControlRecord) -> None:
+        """Only a rollback removes a resize, and only an operator's command adds one."""
+        rollbacks = later.archive.rollbacks[len(earlier.archive.rollbacks) :]
+        kept = tuple(r for r in earlier.index.resizes if all(r.step < s for _, s in rollbacks))
+        resizes = later.index.resizes
+        require(resizes[: len(kept)] == kept, "resize", f"{kept} became {resizes}")
+        for resize in resizes[len(kept) :]:
+            require(resize.new_count in self.permitted_counts, "resize", f"{resize} is unpermitted")
 
     def _check_new_manifest(self, record: ControlRecord) -> None:
         """Check the objects of earlier attempts that the newest manifest names."""
@@ -295,9 +336,13 @@ class Checker:
         is_equal = job.compute_digest(self._contents[stored.key]) == stored.digest
         require(is_equal, "durable", f"{stored.key} does not match its digest")
 
-    def _check_checkpoint(self, checkpoint: Checkpoint) -> None:
+    def _check_checkpoint(self, checkpoint: Checkpoint, reference: job.ReferenceRun) -> None:
         step, part_count = checkpoint.step, len(checkpoint.parts)
-        require(part_count == self._world_size, "complete", f"step {step} has {part_count} parts")
+        require(
+            part_count == len(reference.states[step]),
+            "complete",
+            f"step {step} has {part_count} parts",
+        )
         for rank, part in enumerate(checkpoint.parts):
             data = self._contents[part.base.key]
             if part.delta:
@@ -306,14 +351,15 @@ class Checker:
             content = job.compute_digest(data) == part.digest and job.decode_part(data)
             if not content or content[:2] != (rank, step):
                 raise Violation("complete", f"step {step} lacks the part of rank {rank}")
-            if (content.state, content.cursor) != (self._reference.states[step][rank], step):
+            if (content.state, content.cursor) != (reference.states[step][rank], step):
                 raise Violation("exactly_once", f"step {step} was saved as {content}")
 
     def _check_output(self, record: ControlRecord) -> None:
-        for rank, size in enumerate(self._reference.output_sizes[get_step(record)]):
+        reference = self.get_reference(record)
+        for rank, size in enumerate(reference.output_sizes[get_step(record)]):
             segments = record.outputs.get(rank, ())
             output = b"".join(self._contents[s.stored.key][: s.size] for s in segments)
-            if output != self._reference.outputs[rank][:size]:
+            if output != reference.outputs[rank][:size]:
                 raise Violation("output", f"rank {rank} in {record.version} is no prefix")
 
     def _check_bounds(self, record: ControlRecord, size: int) -> None:

@@ -110,6 +110,8 @@ class Cluster:
         self.step_errors: list[StepError] = []
         self.store_outages: list[list[Host]] = []
         """For each outage, the hosts that cannot read the dataset."""
+        self.refusing_ranks: set[int] = set()
+        """They fail the launch when they reshard a checkpoint."""
         self.held_step_seconds = 0.0
         """Added to each step that follows a held snapshot."""
         self._host_numbers = itertools.count()

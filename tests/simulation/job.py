@@ -1,6 +1,7 @@
 """The simulated job, and its failure-free result."""
 
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -94,15 +95,31 @@ class ReferenceRun:
     outputs: list[bytearray]
     states: list[list[int]] = field(default_factory=list)
     output_sizes: list[list[int]] = field(default_factory=list)
+    start_states: list[list[int]] = field(default_factory=list)
+    """The states with which each step starts. They differ from `states` at a resize."""
 
 
-def compute_reference_run(world_size: int, step_count: int) -> ReferenceRun:
-    run, states = ReferenceRun([bytearray() for _ in range(world_size)]), [1] * world_size
+def reshard_states(states: list[int], world_size: int) -> list[int]:
+    """Each new state depends on every old one, and on their order."""
+    if len(states) == world_size:
+        return states
+    total = sum((rank + 1) * state for rank, state in enumerate(states))
+    return [(17 * total + rank) % MODULUS for rank in range(world_size)]
+
+
+@lru_cache(16)
+def compute_reference_run(world_size: int, step_count: int, resizes: tuple = ()) -> ReferenceRun:
+    """The last of resizes at a step sets the count. The step's own entries precede it."""
+    counts = {resize.step: resize.new_count for resize in resizes}
+    rank_count = max(world_size, *counts.values(), 0)
+    run, states = ReferenceRun([bytearray() for _ in range(rank_count)]), [1] * world_size
     for step in range(step_count + 1):
         run.states.append(list(states))
         run.output_sizes.append([len(output) for output in run.outputs])
+        states = reshard_states(states, counts.get(step, len(states)))
+        run.start_states.append(list(states))
         total = sum(compute_gradient(rank, state, step) for rank, state in enumerate(states))
-        for rank in range(world_size):
+        for rank in range(len(states)):
             states[rank], output = compute_update(rank, states[rank], total)
             run.outputs[rank] += output
     return run

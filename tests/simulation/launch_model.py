@@ -39,7 +39,7 @@ class LaunchModel:
         if self.are_variables_declared:
             return
         for checkpoint in record.checkpoints:
-            ranks = range(record.world_size)
+            ranks = range(len(checkpoint.parts))
             expected = {name for rank in ranks for name in self.list_names(rank, checkpoint.step)}
             is_equal = list(checkpoint.unsaved_variables) == sorted(expected)
             require(is_equal, "variables", f"step {checkpoint.step} must name {expected}")

@@ -217,13 +217,8 @@ def plant_absent_as_wiped() -> AbstractContextManager:
 
 def plant_incomplete_set() -> AbstractContextManager:
     def search_sets(original, commit, now, record, can_store, may_wait) -> None:
-        original(
-            commit,
-            now,
-            record.replace_launch(world_size=record.world_size - 1),
-            can_store,
-            may_wait,
-        )
+        with patch.object(ControlRecord, "get_worker_count", lambda _: record.world_size - 1):
+            original(commit, now, record, can_store, may_wait)
 
     return _wrap_method(local_sets.SetCommit, "_search_sets", search_sets)
 

@@ -23,6 +23,7 @@ from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
 from tests.simulation.packing_model import add_random_packing
 from tests.simulation.replacement_faults import ReplacementFaults, draw_replacement_settings
+from tests.simulation.resize_faults import ResizingOperator, draw_resize_settings
 from tests.simulation.tolerance import can_lose_fragments, can_lose_manifests, keeps_quorum
 
 FAULT_SECONDS = 10.0
@@ -58,6 +59,8 @@ PACKING_SEEDS = range(73_000_000, 74_000_000)
 """With these seeds, most machines start an extra agent when the job has no spare."""
 REPLACEMENT_SEEDS = range(97_000_000, 98_000_000)
 """With these seeds, coordinators move: all are lost at once, and every machine is replaced."""
+RESIZE_SEEDS = range(53_000_000, 54_000_000)
+"""With these seeds, the operator also resizes the job, rolls it back and repeats stale commands."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -144,6 +147,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
             milestone_steps=rng.choice((1, 3, 7)),
         )
         settings = replace(settings, has_common_content=settings.workers > 1 and rng.random() < 0.3)
+    if seed in RESIZE_SEEDS:
+        settings = draw_resize_settings(settings, rng)
     has_domains = seed in DOMAIN_SEEDS or seed in MANIFEST_SEEDS[1::2]
     if seed in MANIFEST_SEEDS:
         settings.options.update(checkpoint_steps=2, milestone_steps=rng.choice((None, 6)))
@@ -166,7 +171,7 @@ def create_faulty_cluster(seed: int) -> Cluster:
     cluster = Cluster(settings, seed)
     if has_domains:
         domain_faults = DomainFaults(cluster, rng, sizes, FAULT_SECONDS)
-    if seed in ARCHIVE_SEEDS:
+    if seed in ARCHIVE_SEEDS or seed in RESIZE_SEEDS:
         add_store_faults(cluster, rng)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
@@ -174,6 +179,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in PACKING_SEEDS:
         add_random_packing(cluster, rng)
     faults = RandomFaults(cluster, rng)
+    if seed in RESIZE_SEEDS:
+        faults.resizer = ResizingOperator(cluster, rng, faults)
     if seed in MANIFEST_SEEDS:
         ManifestFaults(cluster, rng, FAULT_SECONDS)
     if has_domains:
@@ -203,6 +210,7 @@ class RandomFaults:
     """Every fault ends by itself. Each run enables a random subset of the kinds."""
 
     def __init__(self, cluster: Cluster, rng: random.Random) -> None:
+        self.resizer: ResizingOperator | None = None
         self._cluster = cluster
         self._rng = rng
         self._images: dict[int, Disk] = {}
@@ -443,7 +451,10 @@ class RandomFaults:
         if not any("--accept-bare-majority" in status.message for status in statuses):
             self._progress_time = cluster.loop.now
         for status in statuses:
-            if status.state == "stopped":
+            if self.resizer and self.resizer.is_handling(status):
+                if options := self.resizer.choose_next_launch(status):
+                    self._relaunch_job(**options)
+            elif status.state == "stopped":
                 self._relaunch_job()
             elif "--accept-bare-majority" in status.message and self._needs_bare_majority():
                 if cluster.loop.now < self._progress_time + OPERATOR_DELAY_SECONDS:

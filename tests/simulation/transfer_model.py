@@ -79,15 +79,7 @@ class Transfers:
             buffers[action.buffer_index] = (b"partly downloaded", b"")
             buffers[1 - action.buffer_index] = (b"parity fragments", b"")
             try:
-                data = base = yield from self._download_object(part.base)
-                if part.delta:
-                    data = base[:SLOW_BLOCK_BYTES] + (yield from self._download_object(part.delta))
-                objects = {}
-                for share in chain(*action.restore.contents):
-                    for stored in share.list_objects():
-                        objects[stored.key] = yield from self._download_object(stored)
-                    self._share_bases[share.base.digest] = objects[share.base.key]
-                data = sharing_model.assemble_part(data, part, action.restore.contents, objects)
+                data, base = yield from self.download_part(part, action.restore.contents)
             except ObjectLost as error:
                 return False, str(error)
             except TransferFailed as error:
@@ -99,6 +91,18 @@ class Transfers:
                 self._slow_blocks[part.base.digest] = base[:SLOW_BLOCK_BYTES]
                 return True, None
         return False, None
+
+    def download_part(self, part, contents) -> Iterator[float]:
+        """Return the part and its base."""
+        data = base = yield from self._download_object(part.base)
+        if part.delta:
+            data = base[:SLOW_BLOCK_BYTES] + (yield from self._download_object(part.delta))
+        objects = {}
+        for share in chain(*contents):
+            for stored in share.list_objects():
+                objects[stored.key] = yield from self._download_object(stored)
+            self._share_bases[share.base.digest] = objects[share.base.key]
+        return sharing_model.assemble_part(data, part, contents, objects), base
 
     def rewrite_object(self, action: StartRewrite) -> Iterator[float]:
         rewrite, disk = action.rewrite, self._agent.host.disk

@@ -16,6 +16,7 @@ from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Pr
 from stepmark.protocol.worker import (
     ProgressMessage,
     ReferenceDigests,
+    ReshardingWait,
     WorkerDirective,
     WorkerLoaded,
 )
@@ -28,9 +29,11 @@ from stepmark.worker.machine import (
 )
 from stepmark.worker.output import OutputBuffer
 from stepmark.worker.replay import MAX_REFERENCE_STEPS
+from stepmark.worker.resharding import join_slices
 from stepmark.worker.store_outages import PROBE_TIMEOUTS
 from tests.simulation import job
 from tests.simulation.event_loop import Process
+from tests.simulation.transfer_model import ObjectLost, TransferFailed
 
 LOADED = WorkerLoaded({"code": "simulated"})
 
@@ -113,15 +116,23 @@ class Session:
         self._set_activity("starting")
         if setup_seconds := self._cluster.settings.setup_seconds:
             yield from self._wait_until(lambda _: False, setup_seconds)
-        if self._assignment.start_step is not None:
+        if self._assignment.saved_world_size:
+            yield from self._reshard_parts()
+        elif self._assignment.start_step is not None:
             yield from self._restore_snapshot()
-        checker.observe_start(self._generation, self._rank, machine.step, self._state)
+        world_size = self._assignment.world_size
+        checker.observe_start(self._generation, self._rank, world_size, machine.step, self._state)
         yield from self._run_collective(0)
         machine.start_stepping(len(self._expected_states))
+        if self.worker.directive.is_resize_pending:
+            self._set_activity("holding")
+            self._send(ProgressMessage())
+            yield from self._wait_until(lambda directive: not directive.is_resize_pending)
         self._set_activity("stepping")
         self._send(ProgressMessage())
         yield from self._check_lost_variables()
         while not machine.is_at_end():
+            checker.observe_step(self._generation, world_size, machine.step)
             yield from self._run_step()
             yield from self._execute_actions(machine.end_step())
             self._set_activity("stepping")
@@ -130,7 +141,7 @@ class Session:
         yield from self._execute_actions(machine.commit_final_checkpoint())
         self._set_activity("finishing")
         yield from self._run_collective(0)
-        checker.observe_return(self._rank, self._state)
+        checker.observe_return(self._generation, self._rank, self._state)
         self._set_activity("returned")
         self._send(ProgressMessage())
         yield from self._wait_until(lambda _: False)
@@ -153,12 +164,51 @@ class Session:
         segment_bytes = self._cluster.settings.segment_bytes
         self._machine.output = OutputBuffer(content.output_tail, content.output_size, segment_bytes)
 
+    def _reshard_parts(self) -> Iterator[None]:
+        assignment, settings = self._assignment, self._cluster.settings
+        yield from self._wait_until(lambda directive: directive.resharding)
+        self.manifest_slice = self.worker.directive.resharding.manifest
+        yield from self._run_collective(0)
+        slices = [self._peers[rank].manifest_slice for rank in range(assignment.world_size)]
+        (parts, shared), contents = join_slices(slices), []
+        for part in parts:
+            data = yield from self._download_part(
+                part, [shared[r.content_index] for r in part.shared]
+            )
+            contents.append(job.decode_part(data))
+        if self._rank in self._cluster.refusing_ranks:
+            yield from self._fail("the state cannot be resharded")
+        states = job.reshard_states([content.state for content in contents], assignment.world_size)
+        self._state, self._loader = states[self._rank], job.PrefetchingLoader(contents[0].cursor)
+        self._machine.output = OutputBuffer(b"", assignment.output_size, settings.segment_bytes)
+
+    def _download_part(self, part, contents) -> Iterator[None]:
+        transfers = self.worker.agent.transfers
+        while True:
+            self._set_activity("starting")
+            if resharding := self.worker.directive.resharding:
+                transfers.update_holders(resharding.holders)
+            download = transfers.download_part(part, contents)
+            try:
+                while True:
+                    yield from self._wait_until(lambda _: False, next(download))
+            except StopIteration as result:
+                self._send(ReshardingWait(self._generation, ""))
+                return result.value[0]
+            except ObjectLost as error:
+                yield from self._fail(str(error))
+            except TransferFailed as error:
+                self._send(ReshardingWait(self._generation, str(error)))
+                yield from self._wait_until(lambda _: False, 0.2)
+
+    def _fail(self, message: str) -> Iterator[None]:
+        self._send(Failure(self._generation, "fatal", self._machine.step, message))
+        yield from self._wait_until(lambda _: False)
+
     def _check_lost_variables(self) -> Iterator[None]:
-        model, assignment, step = self._cluster.launch_model, self._assignment, self._machine.step
-        names = model.list_names(self._rank, assignment.start_step)
+        names = self._cluster.launch_model.list_names(self._rank, self._assignment.start_step)
         if names:
-            self._send(Failure(self._generation, "fatal", step, f"{REFUSAL_REASON} {names}"))
-            yield from self._wait_until(lambda _: False)
+            yield from self._fail(f"{REFUSAL_REASON} {names}")
 
     def _run_step(self) -> Iterator[None]:
         cluster, machine = self._cluster, self._machine

@@ -76,7 +76,7 @@ class BufferState:
     def offer_free_buffer(self, directive: AgentDirective) -> Permit | None:
         """Return the permit if the worker may write a snapshot to the buffer at free_index."""
         assignment, permit = directive.assignment, directive.next_permit or directive.permit
-        if assignment is None or (assignment.start_step is not None and self.restored is None):
+        if assignment is None or (assignment.needs_part and self.restored is None):
             return None
         if permit is None or self._find_index(permit.attempt) is not None:
             return None

@@ -36,6 +36,7 @@ from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
     ReferenceDigests,
+    ReshardingWait,
     WorkerDirective,
     WorkerLoaded,
     WorkerMessage,
@@ -157,6 +158,8 @@ class AgentMachine:
                 self._store_error = message.error
                 if not message.error:  # The wait must not count as a stall afterwards.
                     self._progress_time = now
+            case ReshardingWait():
+                self.restore_error = message.error
             case ReferenceDigests():
                 self.buffers.set_reference(message.attempt, message.encoded)
             case Snapshot() if directive.assignment and directive.is_permitted(message):
@@ -296,6 +299,8 @@ class AgentMachine:
             directive.local_attempt,
             directive.permit.attempt if directive.permit else 0,
             listing_probes=directive.listing_probes,
+            resharding=directive.resharding if assignment else None,
+            is_resize_pending=directive.is_resize_pending,
         )
         return [] if worker.directive == previous else [worker.directive]
 
@@ -375,7 +380,9 @@ class AgentMachine:
             self._load_error or (self._library_failure.message if self._library_failure else None),
             self._last_rank,
             buffers.list_part_digests(),
-            restoring=buffers.running_restore is not None,
+            restoring=bool(
+                buffers.running_restore or (directive.resharding and self.restore_error)
+            ),
             progress=self._progress,
             stalled_seconds=now - self._progress_time,
             load_seconds=self._load_seconds,

@@ -32,6 +32,7 @@ from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, follow_views, iterat
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.run_directory import count_nodes_per_disk
 from stepmark.reader.verify import measure_redundancy, verify_job, verify_manifests
+from stepmark.reader.view import check_rank
 
 JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
 
@@ -129,9 +130,10 @@ def write_output(
                 history.check_record(view.record)
             else:
                 warn_of_lost_variables(view.record.diagnostics.lost_variables)
-            if rank is not None and view.record.world_size:
-                view.check_rank(rank)
-            ranks = range(view.record.world_size) if rank is None else (rank,)
+            rank_count = view.count_output_ranks()
+            if rank is not None and rank_count:
+                check_rank(rank, rank_count)
+            ranks = range(rank_count) if rank is None else (rank,)
             chunks = iterate_job_output(job, view.record, ranks, written, accept_lost_output)
             sys.stdout.buffer.writelines(chunks)
             sys.stdout.buffer.flush()
@@ -153,8 +155,9 @@ def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
             "step": checkpoint.step,
             "generation": checkpoint.generation,
             "time": f"{datetime.datetime.fromtimestamp(checkpoint.unix_time, datetime.UTC):%FT%TZ}",
+            "workers": len(checkpoint.parts),
             "state_bytes": sum(part.size for part in checkpoint.parts),
-            "output_bytes": sum(part.output_size for part in checkpoint.parts),
+            "output_bytes": sum(checkpoint.output_sizes),
             "pinned": checkpoint.pinned,
             "verified": checkpoint.is_verified,
             "milestone": checkpoint.is_milestone,

@@ -327,7 +327,7 @@ class Campaign:
         (checkpoint,), outcome = archived.checkpoints, archived.outcome
         return (
             record.replace_launch(
-                world_size=archived.world_size,
+                world_size=len(checkpoint.parts),
                 outcome=outcome if outcome and outcome.blocking else None,
                 options=archived.launch.options,
             )
@@ -337,6 +337,7 @@ class Campaign:
                 environment=archived.index.environment,
                 input_fingerprint=archived.index.input_fingerprint,
                 input_step=archived.index.input_step,
+                resizes=archived.index.resizes,
                 archive_url=self._config.archive_url,
                 archive=create_origin_state(archived),
             )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.resizing import build_reshardings
 from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.coordinator.scheduling.spare_listings import SpareListings
 from stepmark.protocol.agent import (
@@ -119,6 +120,8 @@ class Directives:
             self._base_inputs = base_inputs
             self._bases = _choose_delta_bases(inputs.record, inputs.storage)
         restores, plans = _build_restores(inputs), _add_share_bases(inputs)
+        is_resharding = bool(inputs.restores) and inputs.record.needs_resharding()
+        reshardings = build_reshardings(inputs.record, inputs.storage) if is_resharding else []
         requirements = get_requirements(self._context, inputs.record)
         file_lists = inputs.record.launch.file_lists if requirements else {}
         digests = {key: file_list.omit_sizes() for key, file_list in file_lists.items()}
@@ -139,6 +142,8 @@ class Directives:
                 requirements,
                 requested.get(process_id, digests),
             )
+            if built.assignment and reshardings and process_id in inputs.restores:
+                built = replace(built, resharding=reshardings[built.assignment.rank])
             if built.assignment and self._listings.results:
                 built = replace(built, spare_totals=self._listings.results)
             if probes := self._listings.select_probes(report.info.machine):
@@ -197,7 +202,8 @@ def _add_share_bases(inputs: DirectiveInputs) -> Mapping[int, SharingPlan]:
 
 def _build_restores(inputs: DirectiveInputs) -> dict[int, Restore]:
     """Return the restore of each agent that has one, by its process id."""
-    if not inputs.restores or (checkpoint := inputs.record.get_newest_checkpoint()) is None:
+    checkpoint = inputs.record.get_newest_checkpoint()
+    if not inputs.restores or checkpoint is None or inputs.record.needs_resharding():
         return {}
 
     @cache
@@ -263,6 +269,7 @@ def _build_directive(
         coordinators=inputs.coordinators,
         is_last=inputs.is_last,
         has_deadline=inputs.has_deadline,
+        is_resize_pending=bool(assignment and assignment.world_size != record.get_worker_count()),
         paced_placement=paced_placement,
         next_permit=inputs.next_permit if assignment else None,
         requirements=requirements,

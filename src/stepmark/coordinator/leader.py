@@ -21,6 +21,7 @@ from stepmark.coordinator.outcome import OutcomeDecision, get_committed_outcome
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.outages import OutageLog
+from stepmark.coordinator.resizing import find_resize_refusal
 from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import (
     is_launch_recorded,
@@ -178,6 +179,10 @@ class Leader:
         self._get_committer().handle_write_committed(now)
         if committed.voters != previous.voters:
             self._context.log_event("membership", voter_count=len(committed.voters))
+        if committed.get_worker_count() != previous.get_worker_count() and not committed.outcome:
+            self._context.log_event(
+                "resize", step=committed.get_committed_step(), workers=committed.world_size
+            )
         if (outcome := committed.outcome) and outcome != previous.outcome:
             outcome = outcome.get_launch_outcome()
             self._context.log_event("outcome", state=outcome.state, message=outcome.message)
@@ -261,6 +266,7 @@ class Leader:
         else:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
+            due |= record.needs_resharding()  # Until then, each recovery reads the old parts.
             self.moves.plan_batch(now, record, group, self.draining)
             hold = self._must_stop or is_moving or self.moves.needs_hold
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
@@ -295,11 +301,8 @@ class Leader:
         if context.config.target is None or self._must_stop:
             self._end_job("stopped")
             return
-        if record.world_size != context.config.workers and record.checkpoints:
-            raise StepmarkError(
-                f"cannot resume with --workers {context.config.workers}: "
-                f"the checkpoint has a worker count of {record.world_size}"
-            )
+        if refusal := find_resize_refusal(context, record):
+            raise StepmarkError(refusal)
         # A pending write may retire the fragments that a restore would read.
         if self._proposer.pending or self.rewrites.import_count:
             return
@@ -411,7 +414,7 @@ class Leader:
 
     def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
         group = self.group
-        if group and not is_last:
+        if group and not (is_last or self.record.outcome):
             return group.list_restores(now, self._list_spares())
         if self._outcome or self.record.outcome or self.set_commit.attempt:
             return {}

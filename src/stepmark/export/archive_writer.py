@@ -65,8 +65,10 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
             initial_sizes = directory.list_sizes(OBJECT_DIRECTORY) if overwrite else {}
             cleanup.callback(_delete_own_files, url, command_id)
             archiver = _RankArchiver(reader, directory, suffix)
-            copies = reader.map_ranks(archiver.copy_rank, reader.list_ranks())
-        archive, record = Archive(directory), _create_record(reader, copies, suffix)
+            parts = reader.map_ranks(archiver.copy_part, reader.list_ranks())
+            output_ranks = range(len(reader.checkpoint.output_sizes))
+            outputs = reader.map_ranks(archiver.copy_output, output_ranks)
+        archive, record = Archive(directory), _create_record(reader, parts, outputs, suffix)
         obsolete = _list_obsolete_files(archive, earlier_record, initial_sizes)
         directory.write(marker, b"\n")
         sizes = directory.list_sizes(OBJECT_DIRECTORY)
@@ -92,14 +94,17 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
 
 
 def _create_record(
-    reader: CheckpointReader, copies: list[tuple[Part, tuple[OutputSegment, ...]]], suffix: str
+    reader: CheckpointReader,
+    parts: list[Part],
+    outputs: list[tuple[OutputSegment, ...]],
+    suffix: str,
 ) -> ControlRecord:
     checkpoint = reader.checkpoint
     shared = tuple(tuple(_flatten_share(s, suffix) for s in shares) for shares in checkpoint.shared)
     return create_archive_record(
         drop_later_outcome(reader.record, checkpoint.step),
-        replace(checkpoint, parts=tuple(part for part, _ in copies), shared=shared),
-        {rank: segments for rank, (_, segments) in enumerate(copies) if segments},
+        replace(checkpoint, parts=tuple(parts), shared=shared),
+        {rank: segments for rank, segments in enumerate(outputs) if segments},
     )
 
 
@@ -185,7 +190,7 @@ class _RankArchiver:
         self._claimed_digests: set[bytes] = set()
         self._lock = threading.Lock()
 
-    def copy_rank(self, rank: int) -> tuple[Part, tuple[OutputSegment, ...]]:
+    def copy_part(self, rank: int) -> Part:
         """Each share and the part's remainder are stored whole, with their deltas applied."""
         checkpoint = self._reader.checkpoint
         part, buffer = checkpoint.parts[rank], self._reader.read_part(rank)
@@ -195,6 +200,9 @@ class _RankArchiver:
         base = self._store_object(remainder, 0, rank, "part")
         if base.digest != part.digest:  # The remainder's digest is only as good as the buffer.
             _check_unchanged(buffer, part.digest)
+        return replace(part, base=base, delta=None, changed_blocks=b"", is_compressed=False)
+
+    def copy_output(self, rank: int) -> tuple[OutputSegment, ...]:
         segments, offset = [], 0
         for index, data in enumerate(self._reader.iterate_output(rank)):
             if isinstance(data, OutputSegment):
@@ -203,8 +211,7 @@ class _RankArchiver:
                 stored = self._store_object(BlockView(data), index, rank, "output")
                 segments.append(OutputSegment(offset, stored.size, stored))
             offset += segments[-1].size
-        part = replace(part, base=base, delta=None, changed_blocks=b"", is_compressed=False)
-        return part, tuple(segments)
+        return tuple(segments)
 
     def _store_object(
         self, view: BlockView, index: int, rank: int, kind: Literal["part", "output"]

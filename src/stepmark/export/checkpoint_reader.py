@@ -15,7 +15,7 @@ from stepmark.reader.history import History
 from stepmark.reader.job import Job
 from stepmark.reader.output import OutputChunk, iterate_rank_output, warn_of_gap
 from stepmark.reader.retention import keep_readable
-from stepmark.reader.view import CommittedView
+from stepmark.reader.view import CommittedView, check_rank
 
 MAX_THREADS = 8
 COPIES_PER_RANK = 4
@@ -37,8 +37,12 @@ class CheckpointReader:
     def list_ranks(self, rank: int | None = None) -> Sequence[int]:
         if rank is None:
             return range(len(self.checkpoint.parts))
-        self._job.get_view().check_rank(rank)
+        check_rank(rank, len(self.checkpoint.parts))
         return [rank]
+
+    def list_retired_ranks(self) -> Sequence[int]:
+        """Return the ranks that have only output, from before a resize."""
+        return range(len(self.checkpoint.parts), len(self.checkpoint.output_sizes))
 
     def read_part(self, rank: int) -> memoryview:
         def read(view: CommittedView) -> memoryview:
@@ -48,7 +52,7 @@ class CheckpointReader:
         return self._job.read(read)
 
     def iterate_output(self, rank: int) -> Iterator[OutputChunk]:
-        size, accepts_loss = self.checkpoint.parts[rank].output_size, self._accepts_lost_output
+        size, accepts_loss = self.checkpoint.output_sizes[rank], self._accepts_lost_output
         for chunk in iterate_rank_output(self._job, self._history, accepts_loss, rank, 0, size):
             if isinstance(chunk, OutputSegment):
                 warn_of_gap(chunk)

@@ -36,6 +36,8 @@ class Manifest(msgspec.Struct, kw_only=True):
     workers: int
     unix_time: float
     ranks: list[ExportedRank]
+    retired_outputs: dict[int, ExportedFile] = {}
+    """By rank, the output of the ranks that the job had before a resize."""
     lost_variables: tuple[LostVariable, ...] = ()
 
 
@@ -48,17 +50,22 @@ def export_checkpoint(
         earlier_names = list_earlier_files(directory)
         if MANIFEST_NAME in earlier_names:  # It must never name the files of two steps.
             directory.delete(MANIFEST_NAME)
-        exported = reader.map_ranks(_RankExporter(reader, converter, directory).copy_rank, ranks)
+        exporter = _RankExporter(reader, converter, directory)
+        exported = reader.map_ranks(exporter.copy_rank, ranks)
+        retired_ranks = reader.list_retired_ranks() if rank is None else ()
+        retired = {key: file for key in retired_ranks if (file := exporter.copy_output(key))}
     checkpoint = reader.checkpoint
     manifest = Manifest(
         step=checkpoint.step,
         workers=len(checkpoint.parts),
         unix_time=checkpoint.unix_time,
         ranks=exported,
+        retired_outputs=retired,
         lost_variables=reader.record.diagnostics.lost_variables,
     )
     directory.write(MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
     names = {MANIFEST_NAME, *(f.name for e in exported for f in (e.state, e.output) if f)}
+    names.update(file.name for file in retired.values())
     for name in earlier_names:
         if name not in names:
             directory.delete(name)
@@ -72,7 +79,7 @@ class _RankExporter:
     directory: ExternalDirectory
 
     def copy_rank(self, rank: int) -> ExportedRank:
-        return ExportedRank(rank, self._copy_state(rank), self._copy_output(rank))
+        return ExportedRank(rank, self._copy_state(rank), self.copy_output(rank))
 
     def _copy_state(self, rank: int) -> ExportedFile:
         name = f"rank-{rank:05d}.safetensors"
@@ -80,7 +87,7 @@ class _RankExporter:
         self.directory.write(name, encoded)
         return ExportedFile(name, len(encoded), xxhash.xxh3_64_hexdigest(encoded))
 
-    def _copy_output(self, rank: int) -> ExportedFile | None:
+    def copy_output(self, rank: int) -> ExportedFile | None:
         name, hasher = f"rank-{rank:05d}.output", xxhash.xxh3_64()
         lost_ranges: list[tuple[int, int]] = []
 
@@ -94,7 +101,7 @@ class _RankExporter:
                     hasher.update(chunk)
                     yield chunk
 
-        if not (size := self.reader.checkpoint.parts[rank].output_size):
+        if not (size := self.reader.checkpoint.output_sizes[rank]):
             return None
         self.directory.write_chunks(name, iterate_chunks)
         size -= sum(end - start for start, end in lost_ranges)

@@ -326,9 +326,10 @@ def _merge_records(base: ControlRecord, addition: ControlRecord) -> ControlRecor
     kept = [by_step[s] for s in steps if by_step[s].is_milestone or s in steps[-KEPT_CHECKPOINTS:]]
     outputs = dict(base.outputs)
     for rank, segments in addition.outputs.items():
-        if sum(s.size for s in outputs.get(rank, ())) <= added.parts[rank].output_size:
+        if sum(s.size for s in outputs.get(rank, ())) <= added.get_output_size(rank):
             outputs[rank] = truncate_output(outputs.get(rank, ()), segments[0].offset) + segments
-    for rank, part in enumerate(kept[-1].parts):
-        if sum(segment.size for segment in outputs.get(rank, ())) != part.output_size:
+    for rank, size in enumerate(kept[-1].output_sizes):
+        if sum(segment.size for segment in outputs.get(rank, ())) != size:
             raise CorruptionError(f"the archived output of rank {rank} changed during the copy")
-    return addition.replace_index(checkpoints=tuple(kept), outputs=outputs)
+    resizes = (addition if kept[-1].step == added.step else base).list_resizes_before(kept[-1].step)
+    return addition.replace_index(checkpoints=tuple(kept), outputs=outputs, resizes=resizes)

@@ -81,6 +81,15 @@ class Assignment(Struct, frozen=True, array_like=True):
     options: LaunchOptions = LaunchOptions()
     has_file_lists: bool = False
     """An earlier generation of this launch has opened a dataset."""
+    saved_world_size: int = 0
+    """The checkpoint's, if that is not world_size. The worker then reads the parts itself."""
+    output_size: int = 0
+    """Of this rank's committed output."""
+
+    @property
+    def needs_part(self) -> bool:
+        """Whether the agent must load the rank's part into a buffer."""
+        return self.start_step is not None and not self.saved_world_size
 
 
 class Restore(Struct, frozen=True, array_like=True):
@@ -93,6 +102,22 @@ class Restore(Struct, frozen=True, array_like=True):
 
     def has_same_objects(self, other: "Restore") -> bool:
         return (self.part, self.contents) == (other.part, other.contents)
+
+
+class ManifestSlice(Struct, frozen=True, array_like=True):
+    """Consecutive parts of a checkpoint, and consecutive shares of each shared content."""
+
+    parts: tuple[Part, ...]
+    shared: tuple[SharedContent, ...]
+
+
+class Resharding(Struct, frozen=True, array_like=True):
+    """Takes the place of a Restore. The ranks exchange their slices of the manifest."""
+
+    job_id: int
+    manifest: ManifestSlice
+    holders: tuple[Holder, ...]
+    """Of the whole checkpoint."""
 
 
 class Permit(Struct, frozen=True, array_like=True):
@@ -202,6 +227,9 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """0 until ranks are assigned: an older replay failure must bar a commit of local snapshots."""
     has_deadline: bool = False
     """Disks may be deleted soon, so uploads and rewrites run at full speed."""
+    resharding: Resharding | None = None
+    is_resize_pending: bool = False
+    """No step may run, because the job's worker count is not yet that of the assignment."""
     keeps_placements: bool = False
     """The placements are left out, because a directive that the agent has reported had them."""
 

@@ -185,7 +185,7 @@ def create_archive_record(
         job_id=source.job_id,
         version=source.version,
         launch=LaunchSection(
-            world_size=source.world_size,
+            world_size=len(checkpoint.parts),
             finished=source.finished and is_newest,
             outcome=outcome and replace(outcome, refusal=""),
             options=options
@@ -199,6 +199,7 @@ def create_archive_record(
             environment=source.index.environment,
             input_fingerprint=source.index.input_fingerprint,
             input_step=source.index.input_step,
+            resizes=source.list_resizes_before(checkpoint.step),
             archive=ArchiveState(
                 rollbacks=source.archive.rollbacks, version_vector=source.archive.version_vector
             ),

@@ -8,6 +8,7 @@ from stepmark.protocol.agent import (
     Assignment,
     Failure,
     Permit,
+    Resharding,
     Snapshot,
     StoreOutage,
 )
@@ -53,6 +54,8 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     open_attempt: int = 0
     """The attempt that may upload. If it precedes the permit's, its snapshot has been taken."""
     listing_probes: tuple[ListingProbe, ...] = ()
+    resharding: Resharding | None = None
+    is_resize_pending: bool = False
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):
@@ -71,6 +74,13 @@ class ReferenceDigests(Struct, frozen=True, tag=True):
     encoded: bytes
 
 
+class ReshardingWait(Struct, frozen=True, tag=True):
+    """The worker's reads of the checkpoint fail with error. It is empty once they succeed again."""
+
+    generation: int
+    error: str
+
+
 class ProgressMessage(Struct, frozen=True, tag=True):
     """Text for the progress display. It also asks the agent to report at once."""
 
@@ -83,6 +93,7 @@ WorkerMessage = (
     | ReferenceDigests
     | Failure
     | StoreOutage
+    | ReshardingWait
     | SpareListing
     | FirstInput
     | ProgressMessage

@@ -187,6 +187,16 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True, dict=True):
     """Empty if a format before version 4 did not keep it."""
     named_code: tuple[str, ...] = ()
     """The classes and functions for which a resume from its archive needs --trust-archive."""
+    retired_output_sizes: tuple[int, ...] = ()
+    """Of the ranks from len(parts) on, which the job had before a resize."""
+
+    @cached_property
+    def output_sizes(self) -> tuple[int, ...]:
+        """By rank, including the retired ones."""
+        return (*(part.output_size for part in self.parts), *self.retired_output_sizes)
+
+    def get_output_size(self, rank: int) -> int:
+        return self.output_sizes[rank] if rank < len(self.output_sizes) else 0
 
     @property
     def is_verified(self) -> bool:
@@ -242,6 +252,17 @@ class LostVariable(Struct, frozen=True):
     step: int
     is_declared: bool = False
     """Under release 0.3.0 or 0.4.0, the job has since listed it in process_local."""
+
+
+class Resize(Struct, frozen=True, array_like=True):
+    """The steps from `step` on run with new_count workers, and its checkpoint has not changed.
+
+    The counts are equal if a launch had the permission to change the count, and did not need it.
+    """
+
+    step: int
+    old_count: int
+    new_count: int
 
 
 class Location(NamedTuple):
@@ -334,6 +355,7 @@ class LaunchSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     """The newest launch: what it has fixed, and how it has ended."""
 
     world_size: int = 0
+    """It differs from ControlRecord.get_worker_count while the launch tries a resize."""
     first_generation: int = 0
     """The first generation of the newest launch."""
     launch_ids: tuple[int, ...] = ()
@@ -378,6 +400,7 @@ class IndexSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     """The milestones that were not retained, because the storage nodes had no room."""
     archive: ArchiveState = field(default_factory=ArchiveState)
     archive_url: str | None = None
+    resizes: tuple[Resize, ...] = ()
 
 
 class DiagnosticsSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
@@ -487,6 +510,21 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     def get_newest_checkpoint(self) -> Checkpoint | None:
         return self.checkpoints[-1] if self.checkpoints else None
 
+    def get_worker_count(self) -> int:
+        """Return the committed count, with which the job resumes unless it is resized."""
+        newest, resizes = self.get_newest_checkpoint(), self.index.resizes
+        if newest and resizes and resizes[-1].step >= newest.step:
+            return resizes[-1].new_count
+        return len(newest.parts) if newest and newest.parts else self.world_size
+
+    def needs_resharding(self) -> bool:
+        """Whether the launch's ranks are not those of the newest checkpoint."""
+        return bool(self.checkpoints) and len(self.checkpoints[-1].parts) != self.world_size
+
+    def list_resizes_before(self, step: int) -> tuple[Resize, ...]:
+        """Return those that have led to the checkpoint of step."""
+        return tuple(resize for resize in self.index.resizes if resize.step < step)
+
     def get_launch_checkpoint(self) -> Checkpoint | None:
         """Return the newest checkpoint if the newest launch has committed it."""
         newest = self.get_newest_checkpoint()
@@ -540,13 +578,15 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
         return attempt < self.index.next_attempt and attempt not in self.index.open_attempts
 
     def truncate_history(self, step: int) -> "ControlRecord":
-        """Drop the checkpoints after step, and the output that only they include."""
+        """Drop the checkpoints after step, the output that only they include, and the resizes."""
         kept = tuple(checkpoint for checkpoint in self.checkpoints if checkpoint.step <= step)
         outputs = {
-            rank: truncate_output(segments, kept[-1].parts[rank].output_size if kept else 0)
+            rank: truncate_output(segments, kept[-1].get_output_size(rank) if kept else 0)
             for rank, segments in self.outputs.items()
         }
-        record = self.replace_index(checkpoints=kept, outputs=outputs)
+        record = self.replace_index(
+            checkpoints=kept, outputs=outputs, resizes=self.list_resizes_before(step)
+        )
         return record.adopt_fingerprints(kept[-1]) if kept else record
 
     def adopt_fingerprints(self, checkpoint: Checkpoint) -> "ControlRecord":

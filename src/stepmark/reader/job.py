@@ -93,7 +93,7 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
             generation=record.version.generation,
             step=record.get_reached_step(),
             committed_step=record.get_committed_step(),
-            workers=record.world_size,
+            workers=record.get_worker_count(),
             last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
             record_sequence=record.version.sequence,
         )

@@ -121,9 +121,9 @@ def _list_ranges(
     checkpoint = record.get_newest_checkpoint()
     if after and not (checkpoint and checkpoint.step >= after.step):
         raise StepmarkError(f"the job was rolled back after the output up to step {after.step}")
-    for rank, part in enumerate(checkpoint.parts if checkpoint else ()):
+    for rank, last in enumerate(checkpoint.output_sizes if checkpoint else ()):
         if rank in ranks:
-            first, last = after.parts[rank].output_size if after else 0, part.output_size
+            first = after.get_output_size(rank) if after else 0
             offsets = {s.offset for s in record.outputs.get(rank, ()) if first < s.offset < last}
             for start, end in pairwise(sorted({first, *offsets, last})):
                 yield _Range(rank, start, end)

@@ -23,6 +23,11 @@ class OutputCorruptionError(CorruptionError):
     end_offset = 0
 
 
+def check_rank(rank: int, rank_count: int) -> None:
+    if not 0 <= rank < rank_count:
+        raise UsageError(f"rank={rank} is outside 0 to {rank_count - 1}")
+
+
 @dataclass(frozen=True)
 class CommittedView:
     """A committed record, and access to the objects that it names."""
@@ -64,9 +69,10 @@ class CommittedView:
             self.check_newest()
         return find_checkpoint(self.record, step)
 
-    def check_rank(self, rank: int) -> None:
-        if not 0 <= rank < self.record.world_size:
-            raise UsageError(f"rank={rank} is outside 0 to {self.record.world_size - 1}")
+    def count_output_ranks(self) -> int:
+        """Include the ranks that a resize has retired."""
+        newest = self.record.get_newest_checkpoint()
+        return max(self.record.get_worker_count(), len(newest.output_sizes) if newest else 0)
 
     def read_object(self, stored: StoredObject) -> memoryview:
         buffer = allocate_buffer(stored.size)
@@ -75,7 +81,7 @@ class CommittedView:
 
     def read_part(self, rank: int, step: int | None = None) -> memoryview:
         checkpoint = self.find_checkpoint(step)
-        self.check_rank(rank)
+        check_rank(rank, len(checkpoint.parts))
         part, contents = checkpoint.parts[rank], checkpoint.get_shared_contents(rank)
         buffer = allocate_buffer(get_buffer_size(part, contents))
         assemble_part(self._fill_view, part, buffer, contents)

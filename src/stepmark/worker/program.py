@@ -76,7 +76,7 @@ class Program:
         self._log_dependencies()
         self.check_imports()
         saved = {key: Import(*fields) for key, fields in json.loads(record).items()}
-        self._saved_imports = saved
+        self._saved_imports |= saved  # After a resize, a rank continues several.
         self._imports |= {key: saved[key] for key in saved if saved[key].fingerprint == GENERATED}
         known = {key: each for key, each in self._imports.items() if each.fingerprint != GENERATED}
         self._compare_imports(

@@ -5,17 +5,19 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from stepmark.data.resizing import list_cursor_ranks, merge_cursors
 from stepmark.errors import CorruptionError
 from stepmark.parts.layout import FOOTER_BYTES, PartFooter, encode_footer, split_part
 from stepmark.parts.shared_buffer import list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Snapshot
-from stepmark.protocol.worker import RestoredPart
 from stepmark.state.loop_state import LoopState
-from stepmark.worker.archive_trust import check_archive_trust
+from stepmark.state.resharding.request import ResizeContext
+from stepmark.worker.archive_trust import check_archive_trust, check_structure_trust
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.output import OutputBuffer
 from stepmark.worker.rank_variables import check_accelerate_size
+from stepmark.worker.resharding import ReshardingRules, open_saved_parts
 from stepmark.worker.session import Session
 
 IMPORTS_KEY = "<imports>"
@@ -35,27 +37,64 @@ class Snapshots:
         self._abort_count = self._part_size = 0
         session.cleanup.callback(self.copier.close)
 
-    def restore_checkpoint(self, restored: RestoredPart | None) -> object:
+    def restore_checkpoint(self, rules: ReshardingRules) -> object:
         """Restore the newest checkpoint if there is one. Return the input cursor."""
-        session, machine = self._session, self._session.machine
-        if restored is None:
-            # This also refuses an unsupported value before the first step.
-            self._prefault_buffers(self._state.capture_snapshot(None).size_bytes)
-            return None
+        assignment, cursor = self._session.assignment, None
+        if assignment.saved_world_size:
+            cursor = self._reshard_parts(rules)
+        elif assignment.start_step is not None:
+            return self._restore_part()
+        # This also refuses an unsupported value before the first step.
+        self._prefault_buffers(self._state.capture_snapshot(None).size_bytes)
+        return cursor
+
+    def _restore_part(self) -> object:
+        session = self._session
+        restored = session.wait_until(lambda directive: directive.restored).restored
+        assert restored
         buffer = session.buffers[restored.buffer_index].get_view(restored.size)
         state, tail, footer = split_part(buffer)
-        if (footer.rank, footer.step) != (session.assignment.rank, session.step):
-            raise CorruptionError(f"expected the part of step {session.step}, found {footer}")
+        self._restore_footer(footer, session.assignment.rank)
         check_archive_trust(session, self._state, state)
-        cursor = self._state.restore_snapshot(state, session.config.copy_threads)
-        if isinstance(cursor, dict) and IMPORTS_KEY in cursor:
-            session.program.restore_record(cursor[IMPORTS_KEY])
-            cursor = cursor["cursor"]
-        machine.output = OutputBuffer(bytes(tail), footer.output_size)
-        is_continued = session.config.job.continue_after == session.step
-        machine.finish_called = bool(footer.finish_called) and not is_continued
+        saved_cursor = self._state.restore_snapshot(state, session.config.copy_threads)
+        cursor = self._restore_imports(saved_cursor)
+        session.machine.output = OutputBuffer(bytes(tail), footer.output_size)
         self._prefault_buffers(restored.size)
         return cursor
+
+    def _reshard_parts(self, rules: ReshardingRules) -> object:
+        session, assignment = self._session, self._session.assignment
+        position = (assignment.rank, assignment.world_size, assignment.saved_world_size)
+        context = ResizeContext(
+            assignment.rank,
+            assignment.world_size,
+            session.step,
+            session.run_all_gather,
+            rules.replicated_keys,
+            rules.reshard,
+            partial(check_structure_trust, session, self._state),
+        )
+        old_ranks = list_cursor_ranks(*position)
+        with open_saved_parts(session) as parts:
+            self._restore_footer(parts.read_footer(old_ranks[0]), old_ranks[0])
+            saved_cursors = self._state.restore_resized(parts, context, session.config.copy_threads)
+        session.machine.output = OutputBuffer(committed_size=assignment.output_size)
+        cursors = [self._restore_imports(saved_cursors[rank]) for rank in old_ranks]
+        return merge_cursors(cursors, *position)
+
+    def _restore_footer(self, footer: PartFooter, rank: int) -> None:
+        session = self._session
+        if (footer.rank, footer.step) != (rank, session.step):
+            raise CorruptionError(f"expected the part of step {session.step}, found {footer}")
+        is_continued = session.config.job.continue_after == session.step
+        session.machine.finish_called = bool(footer.finish_called) and not is_continued
+
+    def _restore_imports(self, saved_cursor: object) -> object:
+        """Return the source's own cursor."""
+        if not (isinstance(saved_cursor, dict) and IMPORTS_KEY in saved_cursor):
+            return saved_cursor
+        self._session.program.restore_record(saved_cursor[IMPORTS_KEY])
+        return saved_cursor["cursor"]
 
     def take_snapshot(self, action: TakeSnapshot, cursor: object) -> None:
         start_time = time.perf_counter()

@@ -13,6 +13,7 @@ import msgspec
 from stepmark.data.batch import Batch
 from stepmark.data.index.written_files import record_loop_boundary
 from stepmark.data.loader import Loader
+from stepmark.data.resizing import check_resizable
 from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import BatchSource, EndOfInput, InputContext
 from stepmark.errors import MismatchError, UsageError
@@ -34,6 +35,7 @@ from stepmark.worker.machine import (
 )
 from stepmark.worker.read_ahead import ConsumerTrace
 from stepmark.worker.replay import ReplayCheck
+from stepmark.worker.resharding import ReshardingRules
 from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
 from stepmark.worker.torch_settings import disable_persistent_workers
@@ -53,6 +55,7 @@ class StepLoop(Generic[BatchT]):
         state: LoopState,
         source: BatchSource[BatchT],
         unverified_keys: Collection[str],
+        rules: ReshardingRules,
     ) -> None:
         """Restore the state and the input position."""
         self.in_step = self.is_abandoned = False
@@ -61,7 +64,9 @@ class StepLoop(Generic[BatchT]):
         self._source = source
         self._unverified_keys = unverified_keys
         self._unread_batch: weakref.ref[Batch] | None = None
-        assignment, machine, restored = session.assignment, session.machine, None
+        assignment, machine = session.assignment, session.machine
+        if assignment.saved_world_size:
+            check_resizable(assignment.input_fingerprint, assignment.world_size)
         self._replay = replay = ReplayCheck(session, state, unverified_keys)
         saved_fingerprint = dict(assignment.input_fingerprint)
         context = replace(
@@ -82,10 +87,8 @@ class StepLoop(Generic[BatchT]):
             saved_fingerprint |= fingerprint if replay.has_input(fingerprint) else {"dataset": ""}
         elif assignment.may_precede_input and not assignment.reference:
             saved_fingerprint |= fingerprint  # check_input has required the user's confirmation.
-        if assignment.start_step is not None:
-            restored = session.wait_until(lambda directive: directive.restored).restored
         self._snapshots = Snapshots(session, state, fingerprint)
-        cursor = self._snapshots.restore_checkpoint(restored)
+        cursor = self._snapshots.restore_checkpoint(rules)
         self._restored_generators = get_global_states() if session.step else None
         # After a change of the input, only its cursor tells a Loader how many steps remain.
         may_continue = isinstance(source, Loader) and not machine.finish_called
@@ -97,11 +100,12 @@ class StepLoop(Generic[BatchT]):
         if session.step and hasattr(source, "save_generators"):
             self._restore_source_generators = source.save_generators()
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
-        if restored and assignment.rank == 0:
+        if assignment.start_step is not None and assignment.rank == 0:
             self._explain_resume(is_unverified=bool(control & UNVERIFIED))
         replay.record_restored_state()
-        session.set_activity("stepping")
-        session.link.send(ProgressMessage())
+        if not session.link.directive.is_resize_pending:
+            session.set_activity("stepping")
+            session.link.send(ProgressMessage())
 
     def iterate_batches(self) -> Iterator[BatchT]:
         session, machine = self._session, self._session.machine
@@ -111,6 +115,8 @@ class StepLoop(Generic[BatchT]):
             self._restore_source_generators()
         check_lost_variables(session, self._state)
         self._replay.check_restored_state()
+        if session.link.directive.is_resize_pending:
+            self._wait_for_resize()
         session.cleanup.enter_context(disable_persistent_workers())
         record_loop_boundary()
         machine.start_stepping(len(self._replay.reference_steps))
@@ -175,9 +181,18 @@ class StepLoop(Generic[BatchT]):
                     session.page.set_waiting_for(WAITING_FOR_UNKNOWN_RANK)
                     session.wait_until(action.condition, action.timeout)
 
+    def _wait_for_resize(self) -> None:
+        """The leader commits it once no rank is starting, so each check must precede this."""
+        session = self._session
+        session.set_activity("holding")
+        session.link.send(ProgressMessage())
+        session.wait_until(lambda directive: not directive.is_resize_pending)
+        session.set_activity("stepping")
+
     def _explain_resume(self, is_unverified: bool) -> None:
         machine, step = self._session.machine, self._session.step
-        is_checked = self._session.config.job.replay_check
+        is_resharded = bool(self._session.assignment.saved_world_size)
+        is_checked = self._session.config.job.replay_check and not is_resharded
         if machine.finish_called and step < machine.step_count:
             advice = f"to run further steps, pass --continue-after {step}"
             print(f"worker.finish() ended the job at step {step}; {advice}", file=sys.stderr)

@@ -15,11 +15,13 @@ from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.nested import ROOT_PATH, list_nodes, replace_leaves
 from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
+from stepmark.state.resharding.request import ReshardFunctions, check_reshard_functions
 from stepmark.state.torch.sharding import reshard_modules
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import find_calling_module
 from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
+from stepmark.worker.resharding import ReshardingRules
 from stepmark.worker.session import Session
 from stepmark.worker.step_loop import StepLoop
 from stepmark.worker.torch_settings import (
@@ -68,6 +70,8 @@ class Worker:
         unverified_keys: Collection[str] = (),
         process_local: Collection[str] = (),
         save_variables: bool = True,
+        replicated_keys: Collection[str] = (),
+        reshard: ReshardFunctions | None = None,
     ) -> Iterator[int]: ...
 
     @overload
@@ -79,6 +83,8 @@ class Worker:
         unverified_keys: Collection[str] = (),
         process_local: Collection[str] = (),
         save_variables: bool = True,
+        replicated_keys: Collection[str] = (),
+        reshard: ReshardFunctions | None = None,
     ) -> Iterator[BatchT]: ...
 
     def steps(
@@ -89,6 +95,8 @@ class Worker:
         unverified_keys: Collection[str] = (),
         process_local: Collection[str] = (),
         save_variables: bool = True,
+        replicated_keys: Collection[str] = (),
+        reshard: ReshardFunctions | None = None,
     ) -> Iterator[Any]:
         """Restore state in place from the newest checkpoint, and iterate over the batches.
 
@@ -103,6 +111,10 @@ class Worker:
             process_local: The variables outside state that a new process may start afresh. A
                 resume is refused if the loop has changed any other variable.
             save_variables: If False, no variable is checked.
+            replicated_keys: Key paths whose values are equal on all ranks, at any worker count.
+                A resume with another worker count compares them, and gives each rank a copy.
+            reshard: By key path, a function that such a resume calls with the old ranks' values
+                (`stepmark.OldValues`). It returns this rank's value, and must be deterministic.
         """
         session = self._session
         session.check_fence()
@@ -112,6 +124,8 @@ class Worker:
             raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
         check_strings("unverified_keys", unverified_keys)
         check_strings("process_local", process_local)
+        check_strings("replicated_keys", replicated_keys)
+        check_reshard_functions(reshard)
         source = RangeSource(loader) if isinstance(loader, range) else loader
         if not hasattr(source, "fetch_batch"):
             raise UsageError(
@@ -135,7 +149,8 @@ class Worker:
             session.accepted_changes,
             find_calling_module(),
         )
-        self._loop = StepLoop(session, loop_state, source, unverified_keys)
+        rules = ReshardingRules(replicated_keys, reshard)
+        self._loop = StepLoop(session, loop_state, source, unverified_keys, rules)
         return loop_state.wrap_batches(self._loop.iterate_batches())
 
     def all_reduce(self, value: ValueT) -> ValueT:

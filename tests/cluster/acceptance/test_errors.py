@@ -27,7 +27,7 @@ def test_changed_settings_are_refused_by_name(job, tmp_path):
     def run_refused(*args, **options):
         return job.run(*args, target=target, exit_code=1, **options).splitlines()[-1]
 
-    assert "--workers 2: the checkpoint has a worker count of 3" in run_refused(workers=2)
+    assert "--workers 2: the job has a worker count of 3" in run_refused(workers=2)
     job.configure(**settings, seed=8, batch_size=5)
     shard.write_text(records.replace('"value": 3}', '"value": 4}'))
     message = run_refused()

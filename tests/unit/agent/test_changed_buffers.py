@@ -123,4 +123,4 @@ def test_byte_that_changes_while_it_is_archived_fails_the_archive():
     )
     directory = SimpleNamespace(write=lambda *_: flip_bit(buffer, 7))
     with pytest.raises(CorruptionError, match="the archive is incomplete"):
-        _RankArchiver(reader, directory).copy_rank(0)
+        _RankArchiver(reader, directory).copy_part(0)

@@ -15,9 +15,8 @@ OUTPUTS = [bytes(range(35)), b"", bytes(range(100, 120)), b"x"]
 
 
 def create_record():
-    parts = [SimpleNamespace(output_size=len(data)) for data in OUTPUTS]
     return SimpleNamespace(
-        get_newest_checkpoint=lambda: SimpleNamespace(step=4, parts=parts),
+        get_newest_checkpoint=lambda: SimpleNamespace(step=4, output_sizes=list(map(len, OUTPUTS))),
         get_committed_step=lambda: 4,
         outputs={
             rank: [SimpleNamespace(offset=offset) for offset in range(0, len(data), SEGMENT_BYTES)]
@@ -125,7 +124,7 @@ def test_read_uses_the_record_that_another_thread_has_fetched():
 
 def test_output_after_a_checkpoint_starts_inside_a_segment_and_refuses_a_rollback():
     sizes = [13, 0, 20, 0]
-    written = SimpleNamespace(step=3, parts=[SimpleNamespace(output_size=size) for size in sizes])
+    written = SimpleNamespace(step=3, get_output_size=sizes.__getitem__)
     chunks = iterate_job_output(RecordingJob(), create_record(), range(4), written)
     assert b"".join(chunks) == OUTPUTS[0][13:] + OUTPUTS[3]
     written.step = 5

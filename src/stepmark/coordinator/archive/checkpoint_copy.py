@@ -236,7 +236,7 @@ class CheckpointCopy:
         self.inventory = inventory
         for stored in self.checkpoint.list_objects():
             self._plan_file(stored.digest)
-        for rank in range(len(self.checkpoint.parts)):
+        for rank in range(len(self.checkpoint.output_sizes)):
             kept = self._kept_segments[rank] = self._list_kept_segments(record, storage, rank)
             if kept and self.verifies_output:
                 self._queue[rank] = None
@@ -270,7 +270,7 @@ class CheckpointCopy:
     def _plan_output(
         self, record: ControlRecord, storage: StorageMap, rank: int, start: int
     ) -> None:
-        missing = OutputRange(rank, start, self.checkpoint.parts[rank].output_size)
+        missing = OutputRange(rank, start, self.checkpoint.output_sizes[rank])
         gaps = self._gaps[rank] = self._list_gaps(record, storage, missing)
         starts = [start, *(gap.offset + gap.size for gap in gaps)]
         ends = [*(gap.offset for gap in gaps), missing.end]

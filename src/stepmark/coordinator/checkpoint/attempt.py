@@ -124,6 +124,7 @@ class CheckpointAttempt:
             )
         self._check_reused_objects(record, storage)
         accepted_lost_keys = self._check_output(record.replace_index(outputs=outputs))
+        previous = record.get_newest_checkpoint()
         added = Checkpoint(
             snapshot.step,
             self._generation,
@@ -136,6 +137,7 @@ class CheckpointAttempt:
             process_local=_merge_names(u.snapshot.process_local for u in self.uploads),
             environment=snapshot.environment or record.launch.environment or {},
             input_fingerprint=snapshot.input_fingerprint,
+            retired_output_sizes=previous.output_sizes[len(parts) :] if previous else (),
         )
         return (
             append_checkpoint(self._context, record, added)

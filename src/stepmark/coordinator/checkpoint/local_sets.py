@@ -110,10 +110,11 @@ class SetCommit(Committer):
         config, registry = self._context.config, self._context.registry
         sets = list_local_sets(record, registry.agents.values())
         milestone = config.find_next_milestone(record.get_committed_step())
+        worker_count = record.get_worker_count()  # No step has run with any other.
         complete = [
             snapshots
             for snapshots in sets
-            if sum(local.step <= milestone for local in snapshots.values()) == record.world_size
+            if sum(local.step <= milestone for local in snapshots.values()) == worker_count
         ]
         if complete and can_store:
             self.phase, self.snapshots, self._start_time = SetPhase.UPLOADING, complete[-1], now

@@ -29,7 +29,7 @@ class BlockedRestores:
             rank: self.start_times.get(rank, now)
             for rank, report in enumerate(reports)
             if report.restoring and report.restore_error
-            if checkpoint and _is_part_readable(checkpoint, rank, storage)
+            if checkpoint and _is_part_readable(checkpoint, rank, len(reports), storage)
         }
         if not (self.start_times and checkpoint and has_spare):
             return None
@@ -44,7 +44,11 @@ class BlockedRestores:
         return FailureDiagnosis("unreachable", ranks, message)
 
 
-def _is_part_readable(checkpoint: Checkpoint, rank: int, storage: StorageMap) -> bool:
+def _is_part_readable(
+    checkpoint: Checkpoint, rank: int, world_size: int, storage: StorageMap
+) -> bool:
+    if len(checkpoint.parts) != world_size:  # The rank may need any part.
+        return all(storage.get_redundancy(stored) >= 0 for stored in checkpoint.list_objects())
     shares = [checkpoint.parts[rank], *sum(checkpoint.get_shared_contents(rank), ())]
     objects = (stored for share in shares for stored in share.list_objects())
     return all(storage.get_redundancy(stored) >= 0 for stored in objects)

@@ -112,6 +112,8 @@ class GroupFormation:
         if checkpoint is None and not fingerprint:
             fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
         evicted = history.take_evicted_agents()
+        parts = checkpoint.parts if checkpoint else ()
+        saved_world_size = len(parts) if record.needs_resharding() else 0
         recovers = is_recovery(self._context, record)
         accepted_changes = list_accepted_changes(self._context, record)
         environment = omit_libraries(requirements.environment)  # References digest it.
@@ -125,7 +127,7 @@ class GroupFormation:
                 fingerprint,
                 restart_worker=process_id in evicted,
                 checkpoint_generation=checkpoint.generation if checkpoint else None,
-                reference=checkpoint.parts[rank].reference if checkpoint else b"",
+                reference=parts[rank].reference if parts and not saved_world_size else b"",
                 is_recovery=recovers,
                 has_file_lists=bool(record.launch.file_lists),
                 lost_variables=tuple(
@@ -134,6 +136,8 @@ class GroupFormation:
                 accepted_changes=accepted_changes,
                 may_precede_input=bool(checkpoint and checkpoint.step < record.index.input_step),
                 options=requirements.options,
+                saved_world_size=saved_world_size,
+                output_size=checkpoint.get_output_size(rank) if checkpoint else 0,
             )
             for rank, process_id in enumerate(process_ids)
         }

@@ -41,6 +41,8 @@ class Moves:
         self, context: CoordinatorContext, history: FailureHistory, record: ControlRecord
     ) -> None:
         self.speeds = record.diagnostics.speeds
+        if record.needs_resharding():  # The other fields describe the old ranks.
+            self.speeds = Speeds(self.speeds.machines)
         self.batch: list[Move] = []
         """The moves that wait for a held checkpoint."""
         self._context = context

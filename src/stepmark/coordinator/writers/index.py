@@ -9,6 +9,7 @@ from stepmark.coordinator.checkpoint.edits import apply_edit
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
 from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.resizing import record_resize
 from stepmark.coordinator.scheduling.file_lists import record_first_input
 from stepmark.coordinator.writers.inputs import IndexChanges, WriteInputs
 from stepmark.protocol.control import Command
@@ -107,6 +108,8 @@ class IndexWriter:
             record = record.replace_index(archive=archive, input_fingerprint=fingerprint)
         if inputs.has_ended:
             return record
+        if inputs.group and inputs.group.is_running:
+            record = record_resize(record)
         return record_first_input(record, self._context.registry.agents.values())
 
     def _add_checkpoint(

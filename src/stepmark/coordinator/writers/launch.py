@@ -1,6 +1,7 @@
 """Writes the launch section: what the launch has fixed, where it stands, and how it ended."""
 
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.resizing import find_resize_refusal
 from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import is_launch_recorded, list_launcher_ids
 from stepmark.coordinator.scheduling.trial import withdraw_refused_trial
@@ -26,9 +27,10 @@ class LaunchWriter:
         record, outcome = inputs.committed, inputs.outcome
         if outcome != record.outcome:
             record = withdraw_refused_trial(_replace_outcome(record, outcome))
-        record = record.replace_launch(world_size=self._choose_world_size(record))
         if self.is_launch_starting(inputs):
             record = self._start_launch(record)
+        if not (inputs.has_ended and record.checkpoints):
+            record = record.replace_launch(world_size=self._choose_world_size(record))
         if inputs.has_ended:
             return record.launch
         if inputs.group and inputs.group.is_running:
@@ -45,6 +47,8 @@ class LaunchWriter:
             record = _replace_outcome(
                 record, Outcome("stopped", message, False, outcome.launch_ids)
             )
+        if record.outcome:  # After a refused resize or a rollback.
+            record = record.replace_launch(world_size=record.get_worker_count())
         if inputs.group and not inputs.has_ended:
             record = inputs.group.trial.update_record(record)
         generation = _choose_running_generation(inputs.committed, record, changes)
@@ -52,7 +56,8 @@ class LaunchWriter:
 
     def _choose_world_size(self, record: ControlRecord) -> int:
         worker_count = self._context.config.workers
-        return worker_count if worker_count and not record.checkpoints else record.world_size
+        is_permitted = worker_count and not find_resize_refusal(self._context, record)
+        return worker_count if is_permitted else record.world_size
 
     def _start_launch(self, record: ControlRecord) -> ControlRecord:
         return record.replace_launch(
