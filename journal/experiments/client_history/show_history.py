@@ -56,5 +56,5 @@ for path in (*directory.glob("m*/events.jsonl"), *directory.glob("events-*.jsonl
 for seconds, text in sorted(rows):
     if first <= seconds - origin <= last:
         print(
-            f"{seconds - origin:6.1f} {text.replace('10.77.0.', '.').replace(':21450', '').replace(chr(10), ' ')[:330]}"
+            f"{seconds - origin:6.1f} {text.replace('10.213.0', '').replace(':21450', '').replace(chr(10), ' ')[:330]}"
         )

@@ -15,7 +15,7 @@ import psutil
 CLI = str(Path(sys.executable).with_name("stepmark"))
 HERE = Path(__file__).resolve().parent
 PORT = 21450
-CLIENT_HOST = "10.77.0.254"
+CLIENT_HOST = "10.213.0.254"
 
 
 def wait_until(condition, timeout, interval=0.1):
@@ -38,12 +38,12 @@ def is_alive(process):
 
 
 class Cluster:
-    """Machine i has the address 10.77.0.(i + 1). Clients run in the namespace of the bridge."""
+    """Machine i has the address 10.213.0.(i + 1). Clients run in the namespace of the bridge."""
 
     def __init__(self, root, machine_count):
         self.root, self.count = Path(root), machine_count
         self.prefix = f"tester-cluster-{os.getpid()}-{secrets.token_hex(2)}"
-        self.hosts = [f"10.77.0.{index + 1}" for index in range(machine_count)]
+        self.hosts = [f"10.213.0.{index + 1}" for index in range(machine_count)]
         self.launchers, self.namespaces, self.rules = {}, [], {}
         self.token_path = self.root / "token"
         self.token_path.write_text(secrets.token_hex(32))
