@@ -452,3 +452,12 @@ I did not read their replacements), the two archive refusals, the receiver count
   the count that the search now reads.
 - The stubs of `test_concurrent_output.py`, `move_replay.py` and `test_changed_buffers.py` follow renamed or new methods, and the refusal of
   another `--workers` in `test_errors.py` names the job instead of the checkpoint. Their assertions are otherwise unchanged.
+
+## The leader's scaling
+
+Not yet read by a model that did not write the change.
+
+| Test | Cause | Why it is as strict |
+|---|---|---|
+| `test_restart_of_an_agent_during_a_forced_drain_does_not_stop_the_job`, `test_stop_names_the_machines_whose_data_cannot_move[full disks]` | Both need an unfinished evacuation, which now ends earlier, because no object is rewritten twice | They block its confirmations until their fault. The assertions are unchanged. |
+| Two unit tests that build a `ConfirmFragments` | It holds batches | Only the argument has changed. |

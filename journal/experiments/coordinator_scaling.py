@@ -1,10 +1,11 @@
 """CPU time and traffic of the production coordinator, with thousands of simulated machines.
 
-Each machine has an agent and a storage node. Steps take 2 s, a checkpoint is due every 15 steps,
-and one agent dies. Time is virtual, except that the coordinator is busy for as long as its calls
-really take. Frames are encoded and decoded; sockets and asyncio are not included. Reports queue
-while the coordinator is busy. With --milestones, the record first gets that many copies of the
-first checkpoint.
+Each machine has agents and a storage node. Steps take 2 s, a checkpoint is due every 15 steps, and
+one machine is lost and repaired. Time is virtual, except that the coordinator is busy for as long
+as its calls really take. Frames are encoded and decoded; sockets and asyncio are not included.
+Reports queue while the coordinator is busy. With --milestones, the record first gets that many
+copies of the first checkpoint, whose files take 1.4 GB in the temporary directory for 1,000 of
+4,096 ranks.
 
     python journal/experiments/coordinator_scaling.py [--workers 512 1024] [--profile]
 """
@@ -25,7 +26,7 @@ from collections import Counter, defaultdict
 import msgspec
 from msgspec.structs import replace
 
-from stepmark.agent.actions import KillWorker, StartRestore, StartSeal, StartUpload
+from stepmark.agent.actions import KillWorker, StartRestore, StartRewrite, StartSeal, StartUpload
 from stepmark.agent.machine import AgentMachine
 from stepmark.coordinator import node as production
 from stepmark.coordinator.events import LogEvent
@@ -33,7 +34,7 @@ from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.coordinator.spool import DiskSpool
 from stepmark.parts.coding import choose_data_count
 from stepmark.protocol.actions import Publish, Reply
-from stepmark.protocol.agent import PreparedPart, Seal, Snapshot, Upload
+from stepmark.protocol.agent import Placement, PreparedPart, RewriteResult, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.launch import extract_options
 from stepmark.protocol.progress import NOT_WAITING, Progress
@@ -173,7 +174,8 @@ class Experiment:
         """Return the usage until the last upload ends, and from then until the commit."""
         self.snapshot_step, self.upload_count = int(self.now / STEP_SECONDS), 0
         upload = self.run_until(lambda: self.upload_count >= self.config.workers)
-        return [upload, self.run_until_event("commit")]
+        commit, self.snapshot_step = self.run_until_event("commit"), 0
+        return [upload, commit]
 
     def run_for(self, seconds: float) -> dict[str, float]:
         end_time = self.now + seconds
@@ -228,7 +230,7 @@ class Experiment:
         for action in actions:
             if isinstance(action, LogEvent):
                 self.event_counts[action.name] += 1
-                if action.name not in ("progress", "profile"):
+                if action.name not in ("progress", "profile", "rewrite"):
                     details = (
                         str(action.fields)[:200] if action.name in ("abort", "failure") else ""
                     )
@@ -260,6 +262,7 @@ class Storage:
         self.machine._find_identities = lambda record: self.machine.manifests.identities
         self.machine._is_catching_up = False
         self._digests: set[bytes] = set()
+        self.is_alive = True
 
     def tick(self) -> None:
         self._execute(self.machine.handle_tick(self._experiment.now))
@@ -287,7 +290,7 @@ class Storage:
 
     def _execute(self, actions) -> None:
         experiment = self._experiment
-        for action in actions:
+        for action in actions if self.is_alive else ():
             if isinstance(action, Publish | Reply):
                 experiment.send_to_coordinator(action.message)
             elif isinstance(action, PersistState):
@@ -361,20 +364,27 @@ class Agent:
                 experiment.schedule(seconds, experiment.count_upload)
             elif isinstance(action, StartRestore):
                 experiment.schedule(0.1, self._call, machine.handle_restore_done, True)
+            elif isinstance(action, StartRewrite):
+                key, size = action.rewrite.key, sum(action.rewrite.sizes)
+                stored = create_object(
+                    key, size, action.rewrite.sources[0].digest, action.placement
+                )
+                seconds, result = experiment.rng.uniform(0.5, 1), RewriteResult(key, stored)
+                experiment.schedule(seconds, self._call, machine.handle_rewrite_done, result)
+
+
+def create_object(key: ObjectKey, size: int, digest: bytes, placement: Placement) -> StoredObject:
+    holders, parity_count = tuple(h.node_id for h in placement.candidates), placement.parity_count
+    count = choose_data_count(size, len(holders), parity_count, placement.max_data_count)
+    return StoredObject(key, size, digest, count, holders[: count + parity_count])
 
 
 def create_upload(action: StartUpload) -> Upload:
     snapshot, digest = action.snapshot, action.seal.part_digest
     key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
-    placement, size = action.placement, snapshot.output_size
-    holders, parity_count = tuple(h.node_id for h in placement.candidates), placement.parity_count
-
-    def create_object(key: ObjectKey, size: int) -> StoredObject:
-        count = choose_data_count(size, len(holders), parity_count, placement.max_data_count)
-        return StoredObject(key, size, digest, count, holders[: count + parity_count])
-
-    output = OutputSegment(0, size, create_object(key._replace(kind="output"), size))
-    base = create_object(key, snapshot.part_size)
+    size, output_key = snapshot.output_size, key._replace(kind="output")
+    output = OutputSegment(0, size, create_object(output_key, size, digest, action.placement))
+    base = create_object(key, snapshot.part_size, digest, action.placement)
     return Upload(snapshot, PreparedPart(digest, base, output=output if size else None))
 
 
@@ -417,6 +427,16 @@ def measure_record(experiment: Experiment, results: dict) -> None:
     )
 
 
+def measure_commands(experiment: Experiment, results: dict) -> None:
+    machine, now = experiment.machine, experiment.now
+    for name, create_reply in {
+        "poll": lambda: machine.get_status(now, include_nodes=False),
+        "status": lambda: machine.get_status(now, include_nodes=True),
+        "record_reply": lambda: machine.get_record(now),
+    }.items():
+        _, results[f"{name}_cpu"] = experiment._measure(lambda f=create_reply: encode_frame(f()))
+
+
 def run_experiment(experiment: Experiment, results: dict) -> None:
     timeout = experiment.config.failure_timeout
     experiment.start_phase("startup")
@@ -444,16 +464,28 @@ def run_experiment(experiment: Experiment, results: dict) -> None:
         commit_write_count=experiment.message_counts["WriteRecord"] - write_count,
     )
     measure_record(experiment, results)
+    experiment.start_phase("commands")
+    measure_commands(experiment, results)
     experiment.start_phase("recovery")
-    fault_target = next(agent for agent in experiment.agents if agent._directive.assignment)
-    fault_target.is_alive = False
-    experiment.machine.handle_disconnect(fault_target.info.process_id)
+    machine = next(agent for agent in experiment.agents if agent._directive.assignment).info.machine
+    for node in set(experiment.nodes.values()):
+        if node.info.machine == machine:
+            node.is_alive = False
+            experiment.machine.handle_disconnect(node.info.process_id)
     phases = [experiment.run_until_event("generation")]
     results["election_seconds"] = phases[0]["seconds"]
     phases.append(experiment.run_until_event("running"))
     results.update(
         {f"recovery_{name}": sum(p[name] for p in phases) for name in ("seconds", "cpu")}
     )
+    experiment.start_phase("repair")
+    results["recovery_longest_tick"] = experiment.longest_advance_seconds
+    experiment.run_until_event("rewrite")
+    experiment.sent_bytes.clear()
+    rewrites = experiment.machine.leader.rewrites
+    repair = experiment.run_until(lambda: not (rewrites.tasks or rewrites._plans))
+    results.update({f"repair_{name}": value for name, value in repair.items()})
+    results["repair_sent_mb"] = experiment.sent_bytes.total() / 1e6
 
 
 def main() -> None:

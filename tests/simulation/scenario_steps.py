@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from stepmark.protocol.control import Command
-from stepmark.quorum.messages import WriteRecord
+from stepmark.quorum.messages import ConfirmFragments, WriteRecord
 from tests.simulation.checker import get_step
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.event_loop import Host
@@ -39,6 +39,16 @@ def drop_writes_to(cluster: Cluster, hosts: Collection[Host]) -> None:
     cluster.network.filters.append(
         lambda _, target, message: target.host in hosts and isinstance(message, WriteRecord)
     )
+
+
+def block_rewrites(cluster: Cluster) -> None:
+    """Let no repair or evacuation be confirmed. Checkpoints still commit."""
+
+    def is_for_rewrite(source, _target, message) -> bool:
+        leader = isinstance(message, ConfirmFragments) and source.machine.leader
+        return bool(leader) and message.attempt in leader.rewrites.list_open_attempts()
+
+    cluster.network.filters.append(is_for_rewrite)
 
 
 def heal_network(cluster: Cluster) -> None:

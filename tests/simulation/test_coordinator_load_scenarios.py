@@ -2,19 +2,22 @@
 
 from msgspec.structs import replace
 
+from stepmark.coordinator import directives
 from stepmark.coordinator.checkpoint import repair_scope
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.agent import AgentDirective
 from stepmark.quorum.envelope import MAGIC
 from stepmark.quorum.manifests import catalog, spooled
 from stepmark.quorum.messages import WriteRecord
-from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.random_faults import ARCHIVE_SEEDS, MANIFEST_SEEDS
 from tests.simulation.scenario_steps import (
     count_prepared_ranks,
     drop_writes_to,
     find_agent,
+    has_full_redundancy,
     heal_network,
+    list_holders,
     start_cluster,
 )
 from tests.simulation.sweep import run_seed
@@ -64,18 +67,43 @@ def test_only_a_node_that_missed_writes_gets_the_whole_record():
 
 
 def test_unchanged_placements_are_not_sent_again():
-    cluster, directives = start_cluster(step_count=100), []
+    cluster, messages = start_cluster(step_count=100), []
 
     def observe_directive(_source, _target, message):
         if isinstance(message, AgentDirective) and message.assignment:
-            directives.append(message)
+            messages.append(message)
 
     cluster.run_until_step(10)
     cluster.network.filters.append(observe_directive)
     cluster.run_until_step(20)
-    assert {(message.placement, message.keeps_placements) for message in directives} == {
-        (None, True)
-    }
+    assert {(message.placement, message.keeps_placements) for message in messages} == {(None, True)}
+
+
+def test_repair_rewrites_each_object_once_and_its_writes_reach_few_agents(monkeypatch):
+    monkeypatch.setattr(directives, "MAX_SEQUENCE_RECEIVERS", 2)
+    settings = {"workers": 6, "spares": 1, "storage_nodes": 5, "step_count": 1000}
+    cluster, receivers, sources = (
+        Cluster(Settings(options={"checkpoint_steps": 60}, **settings)),
+        set(),
+        {},
+    )
+    cluster.run_until_step(60)
+    cluster.run_for(FAILURE_TIMEOUT)
+
+    def observe_directive(_source, target, message):
+        if isinstance(message, AgentDirective):
+            receivers.add(target)
+            sources.update({r.key: r.sources for r in [message.rewrite] if r})
+
+    cluster.network.filters.append(observe_directive)
+    objects = [part.base for part in cluster.checker.newest.checkpoints[-1].parts]
+    for stored in objects:
+        fragment, host = list_holders(cluster, stored)[0]
+        cluster.delete_fragments(host.disk, [fragment])
+        host.processes["storage"].discard_if_damaged([fragment])
+    cluster.run_until(lambda: has_full_redundancy(cluster))
+    assert sorted(source.key for (source,) in sources.values()) == [s.key for s in objects]
+    assert len(receivers) <= 3
 
 
 def spool_old_checkpoints(monkeypatch, decoded_count):

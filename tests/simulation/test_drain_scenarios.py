@@ -9,6 +9,7 @@ from stepmark.quorum.messages import ConfirmFragments
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
+    block_rewrites,
     count_prepared_ranks,
     find_agent,
     heal_network,
@@ -131,6 +132,7 @@ def test_restart_of_an_agent_during_a_forced_drain_does_not_stop_the_job():
     cluster = start_cluster(workers=3, spares=1, storage_nodes=4, colocated=True, segment_bytes=1)
     cluster.run_until_step(12)
     host = cluster.find_leader().host
+    block_rewrites(cluster)
     cluster.send_command(Command("drain", machine=host.name, is_forced=True))
     cluster.run_until(lambda: cluster.list_events("drain"))
     cluster.network.filters.append(lambda _, __, message: isinstance(message, ConfirmFragments))

@@ -9,9 +9,11 @@ from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.notice_faults import create_notice, send_notice
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
+    block_rewrites,
     count_prepared_ranks,
     find_agent,
     has_full_redundancy,
+    heal_network,
     list_voter_names,
     serve_job,
     start_cluster,
@@ -141,7 +143,9 @@ def test_stop_names_the_machines_whose_data_cannot_move(cause):
     for host in hosts:
         cluster.send_command(Command("drain", machine=host.name, is_forced=True))
     if cause == "full disks":
+        block_rewrites(cluster)
         cluster.run_until(lambda: cluster.find_leader().machine.leader._outcome)
+        heal_network(cluster)
         for host in cluster.hosts:
             host.disk.is_full = True
         cluster.send_command(Command("drain", machine="host3", is_forced=True))

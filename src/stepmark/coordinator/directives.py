@@ -1,9 +1,11 @@
 """Builds each agent's directive, and sends it until the agent reports it."""
 
-from collections.abc import Mapping
+import dataclasses
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from functools import cache
 from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -28,6 +30,9 @@ from stepmark.protocol.launch import LaunchRequirements
 from stepmark.quorum.file_lists import FileList
 from stepmark.quorum.record import ControlRecord, SharedContent, StoredObject
 from stepmark.transport.sockets import Address
+
+MAX_SEQUENCE_RECEIVERS = 64
+"""They hear of every commit. An election needs only the highest sequence of any agent."""
 
 
 @dataclass(frozen=True)
@@ -54,12 +59,20 @@ class DirectiveInputs:
     has_deadline: bool
 
 
+class _DeltaBases(NamedTuple):
+    """The newest base that each part or share may reuse."""
+
+    by_rank: dict[int, StoredObject]
+    by_share: dict[tuple[int, int | None], StoredObject]
+    """By the index of the content, and that of the share."""
+
+
 class Directives:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._inputs: DirectiveInputs | None = None
         self._sequence = 0
-        self._bases: dict[int, StoredObject] = {}
+        self._bases = _DeltaBases({}, {})
         self._base_inputs: tuple[object, ...] = ()
         self._listings = SpareListings(context)
         self._requested_lists: list[tuple[int, str]] = []
@@ -72,28 +85,33 @@ class Directives:
 
     def send(self, now: float, inputs: DirectiveInputs) -> None:
         context, agents = self._context, self._list_agents(inputs.record)
-        previous, self._requested_lists = (
-            self._requested_lists,
-            [
-                (process_id, request.key)
-                for process_id, report in agents.items()
-                for request in report.file_list_requests
-                if request.needs_sizes
-            ],
-        )
-        is_changed = inputs != self._inputs or self._requested_lists != previous
-        is_changed |= self._listings.advance_probe(now, inputs.assignments)
+        requests = [
+            (key, r.file_list_requests) for key, r in agents.items() if r.file_list_requests
+        ]
+        previous = self._requested_lists
+        self._requested_lists = [
+            (key, r.key) for key, each in requests for r in each if r.needs_sizes
+        ]
+        old = self._inputs or inputs
+        task_agents = {*old.rewrites, *old.archive_tasks, *inputs.rewrites, *inputs.archive_tasks}
+        common = dataclasses.replace(inputs, rewrites=old.rewrites, archive_tasks=old.archive_tasks)
+        is_changed = common != self._inputs or self._requested_lists != previous
+        if requests or self._listings.is_probing:
+            is_changed |= self._listings.advance_probe(now, inputs.assignments)
         if is_changed or agents.keys() != self._directives.keys():
-            self._rebuild_directives(inputs)
+            self._directives = self._build_directives(inputs, agents)
+        elif inputs != old:
+            self._directives |= self._build_directives(inputs, sorted(agents.keys() & task_agents))
         retry_seconds = 2 * context.config.heartbeat_seconds
         timeout = context.config.failure_timeout
         for process_id, send_time in list(self._send_times.items()):
             report, directive = agents.get(process_id), self._directives.get(process_id)
             if report is None or directive is None or _is_reported(directive, report):
                 del self._send_times[process_id]
-            elif context.registry.get_silence_seconds(now, process_id) > timeout:
-                continue  # A stopped agent's kernel acknowledges nothing once its buffer is full.
-            elif now - send_time >= retry_seconds:
+            elif now - send_time < retry_seconds:
+                continue
+            # A stopped agent's kernel acknowledges nothing once its buffer is full.
+            elif context.registry.get_silence_seconds(now, process_id) <= timeout:
                 context.send(process_id, self._omit_known_placements(directive, report))
                 self._send_times[process_id] = now
 
@@ -110,16 +128,20 @@ class Directives:
         registry = self._context.registry
         return registry.agents | registry.repair_agents if record.outcome else registry.agents
 
-    def _rebuild_directives(self, inputs: DirectiveInputs) -> None:
+    def _build_directives(
+        self, inputs: DirectiveInputs, process_ids: Collection[int]
+    ) -> dict[int, AgentDirective]:
+        """Those that have changed get a new sequence, and are due."""
         self._inputs = inputs
         self._sequence += 1
         checkpoint = inputs.record.get_newest_checkpoint()
         buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
         base_inputs = (inputs.record.list_base_checkpoints(), checkpoint, inputs.storage)
-        if base_inputs != self._base_inputs:
+        if base_inputs != self._base_inputs and not inputs.is_last:
             self._base_inputs = base_inputs
             self._bases = _choose_delta_bases(inputs.record, inputs.storage)
-        restores, plans = _build_restores(inputs), _add_share_bases(inputs)
+        restores = _build_restores(inputs)
+        plans = _add_share_bases(inputs.sharing_plans, self._bases)
         is_resharding = bool(inputs.restores) and inputs.record.needs_resharding()
         reshardings = build_reshardings(inputs.record, inputs.storage) if is_resharding else []
         requirements = get_requirements(self._context, inputs.record)
@@ -129,14 +151,16 @@ class Directives:
         for process_id, key in self._requested_lists:
             if key in file_lists:
                 requested.setdefault(process_id, dict(digests))[key] = file_lists[key]
-        previous, self._directives = self._directives, {}
-        for process_id, report in self._list_agents(inputs.record).items():
+        directives, agents = {}, self._list_agents(inputs.record)
+        stride = -(-len(process_ids) // MAX_SEQUENCE_RECEIVERS)
+        for index, process_id in enumerate(process_ids):
+            report = agents[process_id]
             built = _build_directive(
                 inputs,
                 process_id,
                 report.info.machine,
                 buffer_size,
-                self._bases,
+                self._bases.by_rank,
                 plans,
                 restores.get(process_id),
                 requirements,
@@ -146,15 +170,28 @@ class Directives:
                 built = replace(built, resharding=reshardings[built.assignment.rank])
             if built.assignment and self._listings.results:
                 built = replace(built, spare_totals=self._listings.results)
-            if probes := self._listings.select_probes(report.info.machine):
+            if self._listings.is_probing:
+                probes = self._listings.select_probes(report.info.machine)
                 built = replace(built, listing_probes=probes)
-            directive = previous.get(process_id)
-            if directive is None or _get_placements(built) != _get_placements(directive):
-                self._placement_sequences[process_id] = self._sequence
-            if directive is None or replace(built, sequence=directive.sequence) != directive:
-                directive = replace(built, sequence=self._sequence)
-                self._send_times[process_id] = float("-inf")
-            self._directives[process_id] = directive
+            directives[process_id] = self._assign_sequence(process_id, built, index % stride == 0)
+        return directives
+
+    def _assign_sequence(
+        self, process_id: int, built: AgentDirective, needs_record_sequence: bool
+    ) -> AgentDirective:
+        """The result shares its objects with built, so the next comparison is one of identities."""
+        old = self._directives.get(process_id)
+        if old is None or _get_placements(built) != _get_placements(old):
+            self._placement_sequences[process_id] = self._sequence
+        else:
+            record_sequence = (built if needs_record_sequence else old).record_sequence
+            kept = replace(built, sequence=old.sequence, record_sequence=record_sequence)
+            if kept == replace(
+                old, placement=built.placement, paced_placement=built.paced_placement
+            ):
+                return kept
+        self._send_times[process_id] = float("-inf")
+        return replace(built, sequence=self._sequence)
 
 
 def _get_placements(directive: AgentDirective) -> tuple[object, ...]:
@@ -166,37 +203,32 @@ def _is_reported(directive: AgentDirective, report: AgentReport) -> bool:
     return reported >= (directive.generation, directive.sequence)
 
 
-def _choose_delta_bases(record: ControlRecord, storage: StorageMap) -> dict[int, StoredObject]:
-    """Return the newest base that each rank may reuse."""
-    if not (reusable := record.find_reusable_objects()):
-        return {}
-    return {
-        rank: part.base
-        for checkpoint in record.list_base_checkpoints()
-        for rank, part in enumerate(checkpoint.parts)
-        if part.base in reusable and storage.may_reuse(part.base)
-    }
+def _choose_delta_bases(record: ControlRecord, storage: StorageMap) -> _DeltaBases:
+    bases, reusable = _DeltaBases({}, {}), record.find_reusable_objects()
+    for checkpoint in record.list_base_checkpoints():
+        for rank, part in enumerate(checkpoint.parts):
+            if part.base in reusable and storage.may_reuse(part.base):
+                bases.by_rank[rank] = part.base
+        for content_index, content in enumerate(checkpoint.shared):
+            for share_index, share in enumerate(content):
+                if share.base in reusable and storage.may_reuse(share.base):
+                    bases.by_share[content_index, share_index] = share.base
+    return bases
 
 
-def _add_share_bases(inputs: DirectiveInputs) -> Mapping[int, SharingPlan]:
-    """Give each share the newest base that it may reuse."""
-    plans = dict(inputs.sharing_plans)
-    if not any(plan.contents for plan in plans.values()):
-        return plans
-    reusable = inputs.record.find_reusable_objects()
-    bases: dict[tuple[int, int | None], StoredObject] = {
-        (content_index, share_index): share.base
-        for checkpoint in inputs.record.list_base_checkpoints()
-        for content_index, content in enumerate(checkpoint.shared)
-        for share_index, share in enumerate(content)
-        if share.base in reusable and inputs.storage.may_reuse(share.base)
-    }
+def _add_share_bases(
+    sharing_plans: Mapping[int, SharingPlan], bases: _DeltaBases
+) -> Mapping[int, SharingPlan]:
+    if not bases.by_share:
+        return sharing_plans
+    plans = dict(sharing_plans)
     for rank, plan in plans.items():
-        contents = plan.contents and tuple(
-            replace(content, delta_base=bases.get((content.content_index, content.share_index)))
-            for content in plan.contents
-        )
-        plans[rank] = replace(plan, contents=contents)
+        if plan.contents and any(content.share_index is not None for content in plan.contents):
+            contents = tuple(
+                replace(each, delta_base=bases.by_share.get((each.content_index, each.share_index)))
+                for each in plan.contents
+            )
+            plans[rank] = replace(plan, contents=contents)
     return plans
 
 
@@ -238,7 +270,8 @@ def _build_directive(
     assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
     placement = paced_placement = None
     local_snapshot = inputs.local_snapshots.get(process_id)
-    if uploader := assignment or local_snapshot:
+    uploader = None if inputs.is_last else assignment or local_snapshot
+    if uploader:
         ring_fraction = uploader.rank / record.world_size
         placement = storage.get_placement(machine, ring_fraction, is_even=True)
         paced_placement = storage.get_paced_placement(machine, uploader.rank, record.world_size)

@@ -10,7 +10,7 @@ from stepmark.coordinator.recovery.blocked_restores import BlockedRestores
 from stepmark.coordinator.recovery.failures import FailureDetector, FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.stalled_stop import StalledStopDetector
 from stepmark.coordinator.recovery.stopped_agents import StoppedAgents
-from stepmark.coordinator.scheduling.requirements import find_refusal
+from stepmark.coordinator.scheduling.requirements import find_refusals
 from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
 from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport, Assignment
 from stepmark.protocol.launch import LaunchRequirements
@@ -21,7 +21,7 @@ from stepmark.quorum.record import ControlRecord, ObjectKey
 
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
-SCAN_SECONDS_PER_RANK = 25e-6
+SCAN_SECONDS_PER_RANK = 50e-6
 """The ticks of a commit follow each other quickly, and need not all examine every running rank."""
 
 
@@ -73,25 +73,25 @@ class RankGroup:
         self._preloads: dict[int, int] = {}
         self._interruption_time: float | None = None
 
+    def has_lost_agent(self) -> bool:
+        return not self._context.registry.agents.keys() >= self.assignments.keys()
+
     def observe_reports(self, now: float, must_stop: bool = False) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
-        if not agents.keys() >= self.assignments.keys():
+        if self.has_lost_agent():
             lost = tuple(a.rank for key, a in self.assignments.items() if key not in agents)
             message = f"the agent of rank {join_names(lost)} exited or is silent"
             has_exited = self._context.registry.timed_out.keys().isdisjoint(self.assignments)
             return FailureDiagnosis("lost", lost, message, error_type=EXTERNAL_KILL * has_exited)
         self.reports = list(map(agents.__getitem__, self.assignments))
-        is_due = now - self._scan_time >= SCAN_SECONDS_PER_RANK * len(self.reports)
+        seconds = SCAN_SECONDS_PER_RANK * len(self.reports)
+        is_due = now - self._scan_time >= min(seconds, self._context.config.heartbeat_seconds)
         self.is_scanned = is_due or not self.is_running or any(r.failure for r in self.reports)
         if not self.is_scanned:
             return None
         self._scan_time = now
-        fit_values = None
-        for rank, report in enumerate(self.reports):
-            if (values := (report.load_error, report.options, report.environment)) != fit_values:
-                if refusal := find_refusal(report, self.requirements):
-                    return FailureDiagnosis("unfit", (rank,), refusal)
-                fit_values = values
+        for process_id, refusal in find_refusals(self.reports, self.requirements).items():
+            return FailureDiagnosis("unfit", (self.assignments[process_id].rank,), refusal)
         if all(report.progress.generation == self._generation for report in self.reports):
             self._observe_progress(now)
         stall = self.is_running and self._stalled_stop.diagnose_failure(
@@ -254,9 +254,10 @@ class RankGroup:
         if not self.is_scanned:
             return {key: rank for key, rank in self._preloads.items() if key in spares}
         limit = max(SUSPICION_HEARTBEATS * config.heartbeat_seconds, config.failure_timeout / 4)
+        has_silence = registry.get_longest_silence_seconds(now) > limit
         suspects = set(self.detector.suspected_ranks).union(
             assignment.rank
-            for key, assignment in self.assignments.items()
+            for key, assignment in (self.assignments.items() if has_silence else ())
             if key in registry.agents and registry.get_silence_seconds(now, key) > limit
         )
         kept = {

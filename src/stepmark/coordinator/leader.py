@@ -131,8 +131,8 @@ class Leader:
     def handle_confirmation(self, reply: FragmentsConfirmed) -> bool:
         """Return whether the reply calls for a decision before the next tick."""
         attempt = self._get_committer().attempt
-        tasks = self.rewrites.tasks.values()
-        confirmations = (attempt and attempt.confirmation, *(t.confirmation for t in tasks))
+        rewrite = self.rewrites.find_confirmation(reply.attempt)
+        confirmations = (attempt and attempt.confirmation, rewrite)
         return any(each.handle_reply(reply) for each in confirmations if each)
 
     def advance_generation(self, now: float, job_conflict: str) -> LeaderDecision:
@@ -200,6 +200,8 @@ class Leader:
         leaving = plan.signalled_nodes if plan.has_deadline else frozenset()
         nodes = self._membership.choose_storage_nodes(record, registry.storage, plan)
         self._proposer.set_storage_set(nodes)
+        if self.group and self.group.has_lost_agent() and not is_ending:
+            return  # The generation ends in this tick, and a new plan would delay the election.
         self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent, leaving)
 
     def _advance_job(self, now: float) -> LeaderDecision:

@@ -42,6 +42,8 @@ class Registry:
         self.coordinators: dict[int, CoordinatorReport] = {}
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
+        self.process_revision = 0
+        """Grows when a process is added or removed."""
         self.job_id = 0
         self.is_bound = False
         """job_id is final: the run directory names it, or this coordinator has led it."""
@@ -84,6 +86,7 @@ class Registry:
         previous = self._reports.get(process_id)
         if previous and previous.counter >= report.counter:
             return False
+        self.process_revision += previous is None
         self._reports[process_id] = report
         self._report_times[process_id] = now
         self._first_report_times.setdefault(process_id, now)
@@ -99,6 +102,7 @@ class Registry:
 
     def remove_process(self, process_id: int) -> None:
         report = self._reports.pop(process_id, None)
+        self.process_revision += report is not None
         report_time = self._report_times.pop(process_id, 0.0)
         self._first_report_times.pop(process_id, None)
         if report and (role := self._find_role(report)):

@@ -2,14 +2,17 @@
 
 import re
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 
 MAX_LISTED_NAMES = 8
 OTHER_ARCHIVE_ADVICE = "to archive this job, run it again with another --archive"
 
 
-def get_natural_order(name: str) -> list[tuple[str, int]]:
+@lru_cache(1 << 15)
+def get_natural_order(name: str) -> tuple[str | int, ...]:
     """A sort key that puts "node2" before "node10"."""
-    return [(text, int(digits or 0)) for text, digits in re.findall(r"(\D*)(\d*)", name)]
+    pairs = re.findall(r"(\D*)(\d*)", name)
+    return tuple(item for text, digits in pairs for item in (text, int(digits or 0)))
 
 
 def join_names(names: Iterable[object]) -> str:

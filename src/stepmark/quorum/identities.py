@@ -48,9 +48,8 @@ def update_process_ids(record: ControlRecord, nodes: Mapping[int, StorageReport]
 def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:
     """Keep the name and the location of every member, storage node and holder, and no other."""
     node_ids = {*record.get_members(), *record.storage_nodes}
-    node_ids.update(*(checkpoint.object_summary.node_ids for checkpoint in record.checkpoints))
-    for stored in record.iterate_output_objects():
-        node_ids.update(stored.holders)
+    node_ids.update(*{checkpoint.object_summary.node_ids for checkpoint in record.checkpoints})
+    node_ids.update(*{stored.holders for stored in record.iterate_output_objects()})
     absent_names = _get_absent_names(record, nodes)
     names = {
         node: nodes[node].info.name if node in nodes else absent_names[node]

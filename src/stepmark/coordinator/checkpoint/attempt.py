@@ -198,10 +198,10 @@ class CheckpointAttempt:
 
     def _check_reused_objects(self, record: ControlRecord, storage: StorageMap) -> None:
         """Check what this attempt did not upload. A rewrite may have replaced it meanwhile."""
-        reusable = record.find_reusable_objects()
-        for stored in self._list_objects():
-            is_new = stored.key[:2] == (self._generation, self.number)
-            if not is_new and not (stored in reusable and storage.may_reuse(stored)):
+        reused = [o for o in self._list_objects() if o.key[:2] != (self._generation, self.number)]
+        reusable = record.find_reusable_objects() if reused else set()
+        for stored in reused:
+            if not (stored in reusable and storage.may_reuse(stored)):
                 raise AttemptFailed(
                     f"rank {stored.key.rank % record.world_size} "
                     "reused an object that was replaced or lost a fragment"
@@ -236,7 +236,11 @@ class CheckpointAttempt:
         )
 
     def _find_upload(self, report: AgentReport) -> Upload | None:
-        return next(filter(self._is_own, (report.upload, report.next_upload)), None)
+        if report.upload and self._is_own(report.upload):
+            return report.upload
+        return (
+            report.next_upload if report.next_upload and self._is_own(report.next_upload) else None
+        )
 
     def _is_before_snapshot(self, report: AgentReport) -> bool:
         """A rank may work long after its last collective. The failure detector limits that."""
@@ -278,7 +282,9 @@ class CheckpointAttempt:
             if has_next_step and not self._has_references(reports):
                 return  # A step that never ends is the failure detector's to find.
             self.uploads = list(prepared.values())
-        elif progress != self._progress or any(map(self._is_before_snapshot, reports)):
+        elif progress != self._progress or (
+            started_count and any(map(self._is_before_snapshot, reports))
+        ):
             self._progress, self._progress_time = progress, now
         elif started_count and now - self._progress_time > self._timeout:
             waiting = {r for r, upload in sealed.items() if self.sharing.is_waiting(r, upload)}

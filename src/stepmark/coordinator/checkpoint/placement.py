@@ -67,11 +67,13 @@ class StorageMap:
         }
         self._has_distinct_domains = count_domains(nodes.values()) == len(nodes)
         self._damaged_keys = {key for _, key in self._unavailable}
+        self._placements: dict[tuple[str, float, bool], Placement] = {}
         self._intact_layouts: dict[Layout, bool] = {}
         self._loss_counts: dict[tuple[object, ...], tuple[int, int]] = {}
         reliable = self._writable.difference(unreliable_nodes)
         if self._count_fragments(reliable) > parity_count:
             self._writable = reliable
+        self._are_confirmed_nodes_writable = self._confirmed <= self._writable
         accepting = {node for node in self._writable if not nodes[node].refuses_fragments}
         if self._count_fragments(accepting) <= parity_count:
             accepting = self._writable
@@ -102,8 +104,11 @@ class StorageMap:
     def get_placement(self, machine: str, ring_fraction: float, is_even: bool = False) -> Placement:
         """ring_fraction selects the holder group. Unless is_even, slow machines come last."""
         is_even = is_even or not self.has_slow_machines
-        chooser = self._even_chooser if is_even else self._paced_chooser
-        return chooser.get_placement(machine, ring_fraction)
+        if (placement := self._placements.get((machine, ring_fraction, is_even))) is None:
+            chooser = self._even_chooser if is_even else self._paced_chooser
+            placement = chooser.get_placement(machine, ring_fraction)
+            self._placements[machine, ring_fraction, is_even] = placement
+        return placement
 
     def get_paced_placement(self, machine: str, rank: int, world_size: int) -> Placement | None:
         """Return a placement in which spare nodes come first, if there are any."""
@@ -214,6 +219,8 @@ class StorageMap:
 
     def may_reuse(self, stored: StoredObject) -> bool:
         """Whether stored has full redundancy, on nodes that are trusted with a new fragment."""
+        if self._are_confirmed_nodes_writable and self.is_intact(stored):
+            return True
         return self.has_full_redundancy(stored) and self._writable.issuperset(stored.holders)
 
     def is_lost(self, stored: StoredObject) -> bool:

@@ -16,15 +16,18 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.repair_scope import choose_repair_scope
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_loss_accepted
+from stepmark.coordinator.scheduling.spares import LARGE_JOB_RANKS
 from stepmark.coordinator.tasks import TaskScheduler
 from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import Holder, Rewrite
-from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
+from stepmark.quorum.record import NO_VERSION, ControlRecord, ObjectKey, StoredObject
 
 IMPORT_FAILURE_LIMIT = 3
 """Of the reads that find one object of the archive missing or damaged."""
 STALL_TIMEOUTS = 6
 """A task without progress then goes to another agent. Each stall doubles this for its object."""
+WRITE_INTERVAL_SECONDS_PER_RANK = 200e-6
+"""A write costs the leader time for each rank, so finished tasks wait this long for the others."""
 AVOID_TIMEOUTS = 120
 """For this long after a failed task, an agent gets one only if all others have failed too."""
 
@@ -57,8 +60,16 @@ class Rewrites:
         self._allocate_attempt = allocate_attempt
         self._plans: list[Plan] = []
         self._has_deadline = False
+        self._first_ready_time: float | None = None
+        self._is_write_due = False
+        self._confirmations: dict[int, HolderConfirmation] = {}
+        """By attempt."""
         self._live_keys: set[ObjectKey] = set()
         self._planned_for: tuple[object, ...] = ()
+        self._planned_checkpoints: object = None
+        self._planned_version = NO_VERSION
+        self._proposed_keys: set[ObjectKey] = set()
+        """The pending write replaces them, so they need no further task."""
         self._scheduler = TaskScheduler[ObjectKey, _Task](
             STALL_TIMEOUTS * context.config.failure_timeout, 2 * context.config.retry_seconds
         )
@@ -69,7 +80,9 @@ class Rewrites:
     @property
     def is_evacuating(self) -> bool:
         """Whether objects are leaving nodes that got SIGTERM, and the last task has not failed."""
-        return self._has_deadline and bool(self.tasks) and not self.last_error
+        return (
+            self._has_deadline and bool(self.tasks or self._proposed_keys) and not self.last_error
+        )
 
     @property
     def tasks(self) -> Mapping[int, _Task]:
@@ -84,10 +97,21 @@ class Rewrites:
         leaving_nodes: Set[int] = frozenset(),
     ) -> None:
         """The disks of leaving_nodes may be deleted soon."""
-        inputs = (record.version, storage, recently_absent, leaving_nodes)
-        if self._planned_for == inputs:
+        if record.version != self._planned_version:
+            self._planned_version, self._proposed_keys = record.version, set()
+        content = (record.outputs, record.index.accepted_lost_keys)
+        inputs = (
+            *content,
+            record.launch,
+            record.membership,
+            storage,
+            recently_absent,
+            leaving_nodes,
+        )
+        # A comparison of the checkpoints would decode those that have just been spooled.
+        if record.checkpoints is self._planned_checkpoints and self._planned_for == inputs:
             return
-        self._planned_for = inputs
+        self._planned_checkpoints, self._planned_for = record.checkpoints, inputs
 
         def is_repairable(stored: StoredObject) -> bool:
             """A drain also waits for objects with more than parity_count parity fragments."""
@@ -153,6 +177,12 @@ class Rewrites:
         for process_id, task in list(self.tasks.items()):
             if error := self._advance_task(now, record, process_id, task):
                 self._record_failure(now, record, process_id, error)
+        self._schedule_write(now, record)
+        self._confirmations = {
+            task.rewrite.key.attempt: task.confirmation
+            for task in self.tasks.values()
+            if task.confirmation
+        }
         if self.tasks:
             self._cancel_stalled_task(now, [*spares, *ranks])
         if not self._plans or not storage.can_store():
@@ -161,6 +191,7 @@ class Rewrites:
         limit = agent_count if self.import_count or self._has_deadline else max(2, agent_count // 8)
         agents = self._choose_agents(now, spares, ranks)
         busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
+        busy |= self._proposed_keys
         due_plans = (
             (sources, sizes)
             for sources, sizes in self._plans
@@ -184,12 +215,14 @@ class Rewrites:
     ) -> ControlRecord:
         """Apply the finished tasks that retire none of keys_in_use. The caller must propose it."""
         replacements: dict[ObjectKey, StoredObject] = {}
-        for process_id, task in list(self.tasks.items()):
+        for process_id, task in list(self.tasks.items()) if self._is_write_due else ():
             if not task.is_ready or task.stored is None:
                 continue
             if any(source.key in keys_in_use for source in task.rewrite.sources):
                 continue
             self._scheduler.end_task(process_id)
+            self._first_ready_time = None
+            self._proposed_keys.update(source.key for source in task.rewrite.sources)
             self._agent_failure_times.pop(process_id, None)
             self.last_error = ""
             self.has_garbage = True
@@ -201,11 +234,24 @@ class Rewrites:
             self._context.log_event("rewrite", rank=key.rank, kind=key.kind, sources=source_count)
         return record.replace_objects(replacements) if replacements else record
 
+    def find_confirmation(self, attempt: int) -> HolderConfirmation | None:
+        return self._confirmations.get(attempt)
+
     def handle_write_proposed(self) -> None:
         self.has_garbage = False
 
     def list_open_attempts(self) -> list[int]:
         return [task.rewrite.key.attempt for task in self.tasks.values()]
+
+    def _schedule_write(self, now: float, record: ControlRecord) -> None:
+        """The wait ends before the presence checks expire."""
+        ready_count = sum(task.is_ready for task in self.tasks.values())
+        self._first_ready_time = (self._first_ready_time or now) if ready_count else None
+        seconds = WRITE_INTERVAL_SECONDS_PER_RANK * record.world_size
+        seconds = min(seconds, self._context.config.failure_timeout / 2)
+        is_overdue = now - (self._first_ready_time or now) >= seconds
+        is_small = record.world_size < LARGE_JOB_RANKS
+        self._is_write_due = is_small or is_overdue or ready_count == len(self.tasks)
 
     def _choose_agents(self, now: float, spares: Sequence[int], ranks: Iterable[int]) -> list[int]:
         """A task slows a rank, so ranks help only if no spare works or an object is at risk."""

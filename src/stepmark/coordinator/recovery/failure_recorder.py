@@ -36,6 +36,7 @@ class FailureRecorder:
         self._inherited_agents: dict[int, str] = {}
         """The rank_agents of a lost leader. Each is lost unless it reports at _report_deadline."""
         self._report_deadline = 0.0
+        self._observed_liveness: tuple[object, ...] = ()
         self._stored_event_count = self._count_stored_events()
 
     def start_generation(self, now: float, record: ControlRecord) -> None:
@@ -52,7 +53,7 @@ class FailureRecorder:
                     self._log_lost_leader(self.log.leader_machine)
                     self._inherit_agents(now)
         self.log = replace(self.log, generation=record.version.generation, rank_agents={})
-        self._clock = now
+        self._clock, self._observed_liveness = now, ()
 
     def start_group(self, process_ids: Collection[int]) -> None:
         """From now on, the rank group detects the loss of the agents of process_ids."""
@@ -78,6 +79,14 @@ class FailureRecorder:
         )
 
     def observe_machines(self, record: ControlRecord, draining: Collection[int]) -> None:
+        inputs = (self._context.registry.process_revision, draining, record.launch.first_generation)
+        if (inputs, self.log.liveness) != self._observed_liveness:
+            self._update_liveness(record, draining)
+            self._observed_liveness = (inputs, self.log.liveness)
+        if self._inherited_agents:
+            self._check_inherited_agents(draining)
+
+    def _update_liveness(self, record: ControlRecord, draining: Collection[int]) -> None:
         context, log = self._context, self.log
         processes = [context.info, *context.registry.list_processes()]
         live = dict.fromkeys((info.machine for info in processes), True)
@@ -87,8 +96,6 @@ class FailureRecorder:
             del live[name]
         liveness = dict.fromkeys(dead, False) | live
         self.log = replace(log, launch_generation=record.launch.first_generation, liveness=liveness)
-        if self._inherited_agents:
-            self._check_inherited_agents(draining)
 
     def add_failure(
         self,

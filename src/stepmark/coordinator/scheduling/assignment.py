@@ -78,10 +78,11 @@ def assign_ranks(
         is_ready_in_time = report.worker_is_ready or _restarts_before_download(report, checkpoint)
         return 0 if is_ready_in_time and report.info.process_id not in evicted else 1
 
+    penalties = {report.info.process_id: get_penalty(report) for report in agents}
     ordered = sorted(
         agents,
         key=lambda r: (
-            get_penalty(r),
+            penalties[r.info.process_id],
             get_slowness(r.info.machine),
             get_natural_order(r.info.name),
         ),
@@ -89,7 +90,7 @@ def assign_ranks(
     fastest = next((get_slowness(r.info.machine) for r in ordered if r.last_rank is None), 1.0)
     chosen: dict[int, int] = {}
     spares: list[int] = []
-    for _, group in itertools.groupby(ordered, get_penalty):
+    for _, group in itertools.groupby(ordered, lambda report: penalties[report.info.process_id]):
         unclaimed = []
         for report in sorted(group, key=lambda report: report.last_rank is None):
             held = (ranks_by_digest[d] for d in report.part_digests if d in ranks_by_digest)

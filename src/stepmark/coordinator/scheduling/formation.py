@@ -1,7 +1,7 @@
 """Chooses the agents that run the ranks of a generation."""
 
 from collections.abc import Collection
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 from stepmark.coordinator.context import CoordinatorContext
@@ -17,7 +17,7 @@ from stepmark.coordinator.scheduling.rank_fitting import RankPlacement
 from stepmark.coordinator.scheduling.requirements import (
     allow_mixed_arithmetic,
     choose_requirements,
-    find_refusal,
+    find_refusals,
     get_requirements,
 )
 from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
@@ -190,11 +190,9 @@ class GroupFormation:
         }
         agents = [report for report in agents if report.info.machine not in blocking]
         requirements = choose_requirements(self._context, record, agents)
-        refusals = {r.info.process_id: find_refusal(r, requirements) for r in agents}
-        usable = [report for report in agents if not refusals[report.info.process_id]]
-        return _Candidates(
-            agents, requirements, list(filter(None, refusals.values())), usable, blocking
-        )
+        refusals = find_refusals(agents, requirements)
+        usable = [report for report in agents if report.info.process_id not in refusals]
+        return _Candidates(agents, requirements, list(refusals.values()), usable, blocking)
 
     def _place_ranks(
         self,
@@ -223,7 +221,7 @@ class GroupFormation:
             history.evicted,
             history.list_broken_links(now),
             list_busy_machines(self._context, record),
-            partial(get_slowness, record),
+            cache(partial(get_slowness, record)),
             health,
         )
 

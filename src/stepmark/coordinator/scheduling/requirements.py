@@ -5,7 +5,7 @@ nor an edited file changes them.
 """
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -79,14 +79,27 @@ def find_refusal(report: AgentReport, requirements: LaunchRequirements) -> str |
     return f"{report.info.name} differs from the job: {differences}" if differences else None
 
 
+def find_refusals(
+    reports: Iterable[AgentReport], requirements: LaunchRequirements
+) -> dict[int, str]:
+    """Return find_refusal by process id. Most agents equal the last one that was accepted."""
+    refusals, accepted_values = {}, None
+    for report in reports:
+        if (values := (report.load_error, report.options, report.environment)) != accepted_values:
+            if refusal := find_refusal(report, requirements):
+                refusals[report.info.process_id] = refusal
+            else:
+                accepted_values = values
+    return refusals
+
+
 def list_refusals(context: CoordinatorContext, record: ControlRecord) -> dict[int, str]:
     """Return find_refusal by process id, for the agents that a launch in progress refuses."""
     if get_requirements(context, record) is None:
         return {}
     agents = context.registry.agents
     requirements = choose_requirements(context, record, agents.values())
-    refusals = {key: find_refusal(report, requirements) for key, report in agents.items()}
-    return {key: refusal for key, refusal in refusals.items() if refusal}
+    return find_refusals(agents.values(), requirements)
 
 
 def _choose_options(

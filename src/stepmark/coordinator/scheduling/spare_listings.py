@@ -22,6 +22,10 @@ class SpareListings:
         self._late_agents: dict[int, SpareListing | None] = {}
         """The last answer of each that missed a deadline. No batch waits for it until the next."""
 
+    @property
+    def is_probing(self) -> bool:
+        return bool(self._probes)
+
     def select_probes(self, machine: str) -> tuple[ListingProbe, ...]:
         is_spare = machine not in self._rank_machines
         return tuple(probe for probe in self._probes.values() if is_spare or probe.includes_ranks)
