@@ -43,6 +43,7 @@ from stepmark.reader.retention import keep_readable
 from stepmark.transport.handshake import Credentials
 
 CLEANUP_TIMEOUT_SECONDS = 20.0
+PYTORCH_PANEL = "PyTorch"
 
 Destination = Annotated[
     str, Argument(help="A directory or an fsspec URL, such as s3://bucket/run.")
@@ -65,13 +66,17 @@ def export_checkpoint(
     weights: Annotated[
         str | None,
         Option(
-            metavar="KEY", help="Only the PyTorch module at this key path, with its shards merged."
+            metavar="KEY",
+            help="Only the PyTorch module at this key path, with its shards merged.",
+            rich_help_panel=PYTORCH_PANEL,
         ),
     ] = None,
     file_format: Annotated[
         ExportFormat,
         Option(
-            "--format", help="dcp: the state with all shards, for torch.distributed.checkpoint."
+            "--format",
+            help="dcp: the state with all shards, for torch.distributed.checkpoint.",
+            rich_help_panel=PYTORCH_PANEL,
         ),
     ] = ExportFormat.SAFETENSORS,
     overwrite: Overwrite = False,
