@@ -219,6 +219,33 @@ def test_invalid_functions_are_refused(reshard):
         check_reshard_functions(reshard)
 
 
+@pytest.mark.xfail(
+    strict=True, reason="Limit: a generator is either shared by all ranks or by none"
+)
+def test_pairs_of_ranks_still_share_a_generator():
+    def create_state(rank, _):
+        random.seed(rank // 2)
+        return {}
+
+    parts = save_ranks(4, create_state, lambda *_: None)
+    numbers = resize_ranks(parts, 6, create_state, read_result=lambda *_: random.random())
+    assert numbers[::2] == numbers[1::2]
+
+
+def test_function_may_seed_a_global_generator():
+    def create_state(rank, _):
+        random.seed(rank)
+        return {"seed": 0}
+
+    def create_functions(rank, _):
+        return {"seed": lambda _: random.seed(rank // 2)}
+
+    parts = save_ranks(4, create_state, lambda *_: None)
+    options = {"create_functions": create_functions, "read_result": lambda *_: random.random()}
+    expected = [random.Random(rank // 2).random() for rank in range(6)]
+    assert resize_ranks(parts, 6, create_state, **options) == expected
+
+
 @pytest.mark.parametrize("old_count", [1, 4])
 def test_only_generators_that_differ_between_ranks_are_reseeded(old_count):
     def create_state(rank, _):
