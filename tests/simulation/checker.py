@@ -206,8 +206,10 @@ class Checker:
         require(is_equal, "exactly_once", f"rank {rank} restored a wrong state at step {step}")
 
     def observe_step(self, generation: int, world_size: int, step: int) -> None:
-        expected = len(self.get_reference(self._running_commits[generation]).start_states[step])
-        require(world_size == expected, "resize", f"step {step} ran with {world_size} workers")
+        """A rollback may restore the count of workers that have outlived the outcome."""
+        records = (self._running_commits[generation], self._last_commits[generation])
+        expected = {len(self.get_reference(record).start_states[step]) for record in records}
+        require(world_size in expected, "resize", f"step {step} ran with {world_size} workers")
 
     def observe_set_upload(self, set_generation: int, generation: int) -> None:
         later = [other for other in self.start_steps if set_generation < other < generation]

@@ -257,7 +257,7 @@ class RandomFaults:
             elif draw < 0.9:
                 agent.worker.pause()
                 self._undo_later(agent.worker.resume)
-            elif self._may_hang:
+            elif self._may_hang and self._cluster.config.workers > 1:
                 self._may_hang = False
                 agent.worker.hangs_in_next_step = True
 

@@ -29,7 +29,7 @@ def draw_resize_settings(settings: Settings, rng: random.Random) -> Settings:
 
 
 class ResizingOperator:
-    """It has its own account of the job's count, which it updates only from the job's output."""
+    """It chooses each launch after a stop, and accepts only the refusals that it has provoked."""
 
     def __init__(self, cluster: Cluster, rng: random.Random, faults) -> None:
         self._cluster = cluster
@@ -110,8 +110,14 @@ class ResizingOperator:
         def observe_message(_source, _target, message) -> None:
             if getattr(message, "resharding", None):
                 cluster.network.filters.remove(observe_message)
-                fault = getattr(self._faults, rng.choice(RESIZE_FAULT_KINDS))
-                cluster.loop.schedule(rng.random() * rng.choice((0.2, 1.0)), None, fault)
+                kind = rng.choice(RESIZE_FAULT_KINDS)
+                cluster.loop.schedule(
+                    rng.random() * rng.choice((0.2, 1.0)), None, inject_fault, kind
+                )
+
+        def inject_fault(kind: str) -> None:
+            cluster.log_event("faults", kind)
+            getattr(self._faults, kind)()
 
         if rng.random() < 0.7:
             cluster.network.filters.append(observe_message)
