@@ -461,3 +461,16 @@ Not yet read by a model that did not write the change.
 |---|---|---|
 | `test_restart_of_an_agent_during_a_forced_drain_does_not_stop_the_job`, `test_stop_names_the_machines_whose_data_cannot_move[full disks]` | Both need an unfinished evacuation, which now ends earlier, because no object is rewritten twice | They block its confirmations until their fault. The assertions are unchanged. |
 | Two unit tests that build a `ConfirmFragments` | It holds batches | Only the argument has changed. |
+## The relay
+
+The relay changes the order of the simulator's random draws, and so the timing of every scenario.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_promise_that_an_old_disk_image_forgot_is_not_counted` | It waits until the muted candidate has a report, and cuts B's relay off from it | The relay would report the old process's exit. The planted bug `no_probe_round` is still caught. |
+| `start_long_held_step` | All clocks run at one rate | The ranks ended a step of 200 s up to 20 s apart, so one was evicted in 4 of 10 seeds before this change too. |
+| `start_fleet`, `finish_with_intact_pin` | They pin the newest checkpoint, not step 4 | In half of the seeds, step 4 was never committed. The pinned checkpoint must still be intact at the end. |
+| `test_uncommitted_output_is_bounded_with_slow_uploads` | The trial restore is off unless the case sets it | The default depended on whether the job lasted long enough. |
+| `test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader` | It kills the worker once every snapshot is sealed | In 3 of 10 seeds there was no local set to recover from. |
+| `test_coordinator_and_workers_ignore_invalid_messages` | The invalid report is inside a `MachineReport` | It also sends a heartbeat without a base. |
+| `crash_process`, `pause_host`, `reset_connection` | They include the relays | A reset now affects all processes of a machine. |

@@ -9,7 +9,7 @@ LAYERS = [
     {"arguments", "retries", "files", "system_calls", "transport"},
     {"quorum", "state", "exchange"},
     {"protocol", "data"},
-    {"parts"},
+    {"parts", "relay"},
     {"worker", "agent", "coordinator", "storage"},
     {"reader", "integrations", "monitoring"},
     {"__init__", "launch", "export"},

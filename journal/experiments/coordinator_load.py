@@ -1,10 +1,10 @@
 """A control-plane test: the CPU time of three real coordinator processes, over encrypted sockets.
 
-A few processes run the real agent and storage state machines and launcher polls of every machine.
-Workers, transfers and disks are timers. The nodes do not decode the record, and relay it in memory.
-Set PYTHONPATH to measure another checkout.
+A few processes run the real relay and the real agent and storage state machines of every machine.
+Workers, transfers and disks are timers, and storage nodes pass writes on in memory. Wall times
+include the work of those processes, which real machines would do in parallel.
 
-    python journal/experiments/coordinator_load.py [--machines 534] [--idle-only]
+    python journal/experiments/coordinator_load.py [--workers 16384 --agents 8] [--soak-seconds 600]
 """
 
 import argparse
@@ -14,6 +14,7 @@ import gc
 import json
 import multiprocessing
 import random
+import resource
 import socket
 import subprocess
 import sys
@@ -23,98 +24,182 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
-import msgspec
-from coordinator_scaling import ENVIRONMENT, FINGERPRINT, PART_BYTES, STEP_SECONDS, create_upload
+from coordinator_scaling import ENVIRONMENT, FINGERPRINT, STEP_SECONDS, create_upload
 from msgspec.structs import replace
 
 from stepmark.agent.actions import KillWorker, StartRestore, StartSeal, StartUpload
 from stepmark.agent.machine import AgentMachine
-from stepmark.launch.launcher import _StatusPoller
 from stepmark.protocol.actions import Publish, Reply
-from stepmark.protocol.agent import AgentDirective, Seal, Snapshot, Upload, VariableReport
-from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig, NodeConfig
-from stepmark.protocol.control import Command, CoordinatorList
+from stepmark.protocol.agent import Seal, Snapshot, Upload
+from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig, NodeConfig, digest_join_list
+from stepmark.protocol.control import Command
+from stepmark.protocol.launch import extract_options
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTotals
 from stepmark.protocol.worker import ReferenceDigests, WorkerDirective, WorkerLoaded
 from stepmark.quorum.acceptor import AcceptorState
-from stepmark.quorum.messages import MessageToStorage, NodeInfo, StorageDirective
+from stepmark.quorum.manifests.files import compute_file_digest, take_batch
+from stepmark.quorum.messages import ManifestContents, NodeInfo, StorageDirective, WriteRecord
 from stepmark.reader.client import ControlClient
-from stepmark.storage.machine import PersistState, Relay, StorageMachine, VerifyFragments
+from stepmark.relay.messages import AddressedReply, LauncherPoll, Received
+from stepmark.relay.node import Relay
+from stepmark.storage import machine as storage_actions
+from stepmark.storage.live_objects import merge_indexes
+from stepmark.storage.machine import PersistState, StorageMachine, VerifyFragments
+from stepmark.storage.manifest_replica import PullManifests
+from stepmark.storage.manifest_store import SyncManifests, SyncResult
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import create_listener, send_message
-from stepmark.transport.streams import CoordinatorLinks
 
 CREDENTIALS = Credentials("control-plane test")
-MACHINES_PER_PROCESS = 90
 MEASURED_SECONDS = 10.0
-DECODER = msgspec.msgpack.Decoder(AgentDirective | MessageToStorage | CoordinatorList)
-read_record = functools.lru_cache(4)(Path.read_bytes)
+SPARE_MACHINES = 4
+PART_BYTES = 400_000_000
+compute_file_digest = functools.lru_cache(64)(compute_file_digest)
+read_content = functools.lru_cache(64)(Path.read_bytes)
 
 
-class Node:
-    def __init__(self, job, tasks, index, role):
-        name, process_id = f"machine{index}", 1 + random.getrandbits(62)
-        address = (f"{name}.invalid", index)
-        launch_id = (1 << 61) + index
-        self.info = NodeInfo(process_id, launch_id, f"{name}-{role}", name, name, address, 1, "/d")
-        self.job = job
-        self.call_later = asyncio.get_running_loop().call_later
-        self.links = CoordinatorLinks(
-            tasks, job.addresses, CREDENTIALS, 30.0, DECODER, self.receive, self.handle_change
-        )
-        self.call_later(random.random(), self.tick)
-
-    def handle_change(self, channel, is_connected):
-        pass
+@functools.lru_cache(64)
+def store_content(directory, content):
+    """Large contents pass between the load processes as files, and are shared within each."""
+    path = directory / compute_file_digest(content).hex()
+    if not path.exists():
+        (staged := directory / f"staged-{random.getrandbits(62)}").write_bytes(content)
+        staged.rename(path)
+    return path
 
 
-class Storage(Node):
+def create_config(job, index, role, address, listener_descriptor=-1):
+    return NodeConfig(
+        role=role,
+        name=f"machine{index}/{role}",
+        machine=f"machine{index}",
+        failure_domain=f"machine{index}",
+        launch_id=(1 << 61) + index,
+        address=address,
+        listener_descriptor=listener_descriptor,
+        data_dir=str(job.directory),
+        run_dir=str(job.directory),
+        coordinators=job.addresses,
+        credentials=CREDENTIALS,
+        job=job.config,
+        join_index=index if role == "coordinator" else None,
+    )
+
+
+class Machine:
+    """Its processes send their heartbeats together, as with Uplink.wait_for_heartbeat."""
+
     def __init__(self, job, tasks, index):
-        super().__init__(job, tasks, index, "storage")
-        state = AcceptorState(node_id=1 + random.getrandbits(62))
-        self.machine = StorageMachine(self.info, state, (), job.config.failure_timeout)
-        self.machine._apply_commit = lambda committed: []
-        self.leader_channel = None
+        self.job, self.index = job, index
+        self.call_later = asyncio.get_running_loop().call_later
+        self.relay = Relay(create_config(job, index, "relay", ("", 0)), tasks)
+        self.storage = Storage(self)
+        self.agents = [Agent(self, slot) for slot in range(job.agent_count)]
+        self.has_had_status = False
+        self.tick()
+
+    def create_info(self, role):
+        name, process_id = f"machine{self.index}", 1 + random.getrandbits(62)
+        address, launch_id = (f"{name}.invalid", self.index), (1 << 61) + self.index
+        info = NodeInfo(process_id, launch_id, f"{name}/{role}", name, name, address, 1, "/data")
+        return replace(info, join_digest=digest_join_list(self.job.addresses))
 
     def tick(self):
-        self.dispatch(self.machine.handle_tick)
-        self.call_later(self.job.config.retry_seconds, self.tick)
+        self.call_later(self.job.config.heartbeat_seconds, self.tick)
+        self.storage.dispatch(self.storage.machine.handle_tick)
+        for agent in self.agents:
+            agent.tick()
+        status = self.relay.answer_poll(
+            LauncherPoll(self.agents[0].machine.directive.job_id)
+        ).status
+        if self.has_had_status and not status:  # A launcher would now ask the coordinators.
+            self.job.missed_status_count.value += 1
+        self.has_had_status = bool(status)
 
-    def handle_change(self, channel, is_connected):
-        if not is_connected and channel is self.leader_channel:
+
+class Storage:
+    def __init__(self, host):
+        self.host, self.job = host, host.job
+        state = AcceptorState(node_id=1 + random.getrandbits(62))
+        info, timeout = host.create_info("storage"), self.job.config.failure_timeout
+        self.machine = StorageMachine(info, state, (), timeout)
+        self.machine._apply_commit = lambda committed: []
+        self.machine._find_identities = lambda record: self.machine.manifests.identities
+        self.machine._is_catching_up = False
+        self.leader_address, self.digests = None, set()
+
+    def handle_event(self, event):
+        if isinstance(event, Received):
+            if isinstance(event.message, StorageDirective):
+                self.leader_address = event.coordinator
+            self.dispatch(self.machine.handle_message, event.message, sender=event.coordinator)
+        elif event.coordinator == self.leader_address:
             self.dispatch(self.machine.handle_leader_disconnected)
 
-    def receive(self, message, channel=None):
-        if isinstance(message, StorageDirective):
-            self.leader_channel = channel
-        self.machine.inventory.update(getattr(message, "fragments", ()))
-        self.dispatch(self.machine.handle_message, message, channel=channel)
+    def finish_manifest_sync(self, action):
+        """A catalog counts as complete once its own file has arrived."""
+        self.digests.update(action.files)
+        for content in action.files.values():
+            store_content(self.job.directory, content)
+        result = SyncResult(
+            {digest: merge_indexes(()) for digest in action.catalogs if digest in self.digests},
+            {digest: [digest] for digest in action.catalogs if digest not in self.digests},
+        )
+        self.dispatch(self.machine.handle_manifests_synced, action, result)
 
-    def dispatch(self, handle, *arguments, channel=None):
+    def read_manifests(self, request):
+        paths = (self.job.directory / digest.hex() for digest in request.digests)
+        return [read_content(path) for path in paths if path.exists()]
+
+    def pass_write_on(self, index, write):
+        field = "encoded_record" if isinstance(write, WriteRecord) else "contents"
+        contents = (write.encoded_record,) if isinstance(write, WriteRecord) else write.contents
+        paths = [store_content(self.job.directory, content) for content in contents]
+        queue = self.job.queues[index % len(self.job.queues)]
+        queue.put((index, paths, replace(write, **{field: None})))
+
+    def receive_write(self, paths, write):
+        contents = tuple(map(read_content, paths))
+        if isinstance(write, WriteRecord):
+            self.dispatch(self.machine.handle_message, replace(write, encoded_record=contents[0]))
+        else:
+            self.dispatch(self.machine.handle_message, replace(write, contents=contents))
+
+    def dispatch(self, handle, *arguments, sender=None):
+        machine, host, sync_seconds = self.machine, self.host, 0.02 * random.random()
         for action in handle(time.monotonic(), *arguments):
             match action:
                 case Publish():
-                    self.links.publish(action.message)
-                case Reply():
-                    channel.send(action.message)
+                    host.relay.send_message(action.message, self.handle_event)
+                case Reply() if sender:
+                    host.relay.send_message(AddressedReply(sender, action.message), None)
                 case PersistState():
-                    persisted = (self.machine.handle_persisted, action.state)
-                    self.call_later(0.02 * random.random(), self.dispatch, *persisted)
+                    host.call_later(
+                        sync_seconds, self.dispatch, machine.handle_persisted, action.state
+                    )
+                case SyncManifests():
+                    host.call_later(sync_seconds, self.finish_manifest_sync, action)
+                case PullManifests():
+                    contents = self.read_manifests(action.request)
+                    host.call_later(0.02, self.dispatch, machine.handle_manifests_pulled, contents)
+                case storage_actions.ServeManifests():
+                    reply = ManifestContents(take_batch(self.read_manifests(action.request)))
+                    host.relay.send_message(AddressedReply(sender, reply), None)
                 case VerifyFragments():
-                    self.dispatch(self.machine.handle_verified, action.request, channel=channel)
-                case Relay(address=(_, index), message=write):
-                    path = self.job.directory / str(write.version)
-                    if not path.exists():
-                        (staged := path.with_name(self.info.name)).write_bytes(write.encoded_record)
-                        staged.rename(path)
-                    relayed = (index, path, replace(write, encoded_record=b""))
-                    self.job.queues[index // MACHINES_PER_PROCESS].put(relayed)
+                    self.dispatch(machine.handle_verified, action.request, sender=sender)
+                case storage_actions.Relay(address=(_, index), message=write):
+                    self.pass_write_on(index, write)
 
 
-class Agent(Node):
-    def __init__(self, job, tasks, index):
-        super().__init__(job, tasks, index, "agent")
-        self.machine = AgentMachine(self.info, job.config.failure_timeout)
+class Agent:
+    def __init__(self, host, slot):
+        self.host, self.job = host, host.job
+        config = self.job.config
+        self.machine = AgentMachine(
+            host.create_info(f"agent-{slot}"),
+            config.failure_timeout,
+            options=extract_options(config),
+        )
         self.machine.handle_worker_message(time.monotonic(), WorkerLoaded(ENVIRONMENT))
         self.directive, self.snapshot_id = WorkerDirective(), None
 
@@ -129,11 +214,9 @@ class Agent(Node):
             progress = Progress(
                 generation, "stepping", step, 50_000, NOT_WAITING, step, False, totals
             )
-            self.dispatch(machine.handle_worker_message, VariableReport(generation, (), ()))
         self.dispatch(machine.handle_tick, progress)
         if assignment and (assignment.rank, generation) == (0, self.job.killed_generation.value):
             self.replace_worker()
-        self.call_later(self.job.config.heartbeat_seconds, self.tick)
 
     def replace_worker(self):
         self.directive = WorkerDirective()
@@ -150,177 +233,192 @@ class Agent(Node):
             ):
                 self.dispatch(self.machine.handle_worker_message, message)
 
-    def receive(self, message, _channel):
-        if isinstance(message, AgentDirective):
-            self.dispatch(self.machine.handle_directive, message)
+    def handle_event(self, event):
+        if isinstance(event, Received):
+            self.dispatch(self.machine.handle_directive, event.message)
 
     def dispatch(self, handle, *arguments):
-        machine = self.machine
+        machine, call_later = self.machine, self.host.call_later
         for action in handle(time.monotonic(), *arguments):
             match action:
                 case Publish():
-                    self.links.publish(action.message)
+                    self.host.relay.send_message(action.message, self.handle_event)
                 case WorkerDirective():
                     self.directive = action
-                    self.call_later(0.05, self.take_snapshot)
+                    call_later(0.0, self.take_snapshot)
                 case KillWorker():
-                    self.call_later(0.05, self.replace_worker)
+                    call_later(0.05, self.replace_worker)
                 case StartSeal():
-                    seal = Seal(random.randbytes(16), b"", random.randbytes(256))
-                    sealed = Upload(action.snapshot, seal=seal)
-                    self.call_later(0.05, self.dispatch, machine.handle_upload_done, sealed)
+                    sealed = Upload(action.snapshot, seal=Seal(random.randbytes(16)))
+                    call_later(0.0, self.dispatch, machine.handle_upload_done, sealed)
                 case StartUpload():
                     seconds = self.job.upload_seconds.value * random.uniform(0.2, 1)
                     upload = replace(create_upload(action), seal=action.seal)
-                    self.call_later(seconds, self.dispatch, machine.handle_upload_done, upload)
+                    call_later(seconds, self.dispatch, machine.handle_upload_done, upload)
                 case StartRestore():
-                    self.call_later(0.1, self.dispatch, machine.handle_restore_done, True)
+                    call_later(0.1, self.dispatch, machine.handle_restore_done, True)
 
 
-async def run_machines(job, indexes):
-    loop = asyncio.get_running_loop()
+async def run_machines(job, process_index):
+    loop, machines = asyncio.get_running_loop(), {}
+    resource.setrlimit(resource.RLIMIT_DATA, (job.max_bytes, job.max_bytes))
+    gc.disable()  # One collection would pause many machines.
 
-    def receive_relays():
+    def receive_writes():
         while True:
-            index, path, write = job.queues[indexes[0] // MACHINES_PER_PROCESS].get()
-            write = replace(write, encoded_record=read_record(path))
-            loop.call_soon_threadsafe(storage[index].receive, write)
+            index, paths, write = job.queues[process_index].get()
+            loop.call_soon_threadsafe(machines[index].storage.receive_write, paths, write)
 
     async with asyncio.TaskGroup() as tasks:
-        storage = {index: Storage(job, tasks, index) for index in indexes}
-        threading.Thread(target=receive_relays, daemon=True).start()
-        plan = SimpleNamespace(
-            coordinators=job.addresses, credentials=CREDENTIALS, job=job.config, machine="machine"
-        )
+        threading.Thread(target=receive_writes, daemon=True).start()
+        indexes = range(process_index, job.config.storage_nodes, len(job.queues))
         for index in indexes:
-            Agent(job, tasks, index)
-            loop.call_later(5 * random.random(), _StatusPoller, plan)
-        gc.disable()  # One collection would pause many machines.
+            machines[index] = Machine(job, tasks, index)
+            await asyncio.sleep(job.start_seconds / len(indexes))
 
 
 def start_coordinator(job, index, listener):
     control, node_end = socket.socketpair()
     command = [sys.executable, "-c", "from stepmark.launch.node_main import main; main()"]
     process = subprocess.Popen(command, stdin=node_end, pass_fds=[listener.fileno()])
-    config = NodeConfig(
-        role="coordinator",
-        name=f"machine{index}-coordinator",
-        machine=f"machine{index}",
-        failure_domain=f"machine{index}",
-        launch_id=(1 << 61) + index,
-        address=job.addresses[index],
-        listener_descriptor=listener.fileno(),
-        data_dir=str(job.directory),
-        run_dir=str(job.directory),
-        coordinators=job.addresses,
-        credentials=CREDENTIALS,
-        job=job.config,
-    )
-    send_message(control, config)
+    resource.prlimit(process.pid, resource.RLIMIT_DATA, (job.max_bytes, job.max_bytes))
+    address = job.addresses[index]
+    send_message(control, create_config(job, index, "coordinator", address, listener.fileno()))
     listener.close()
     process.control = control
     return process
 
 
-def measure_phases(job, coordinators, is_idle_only):
-    client, results = ControlClient(job.addresses, CREDENTIALS), {}
-    log = (job.directory / EVENT_LOG_NAME).open()
+class Measurement:
+    def __init__(self, job, processes):
+        self.job, self.processes = job, processes
+        self.client = ControlClient(job.addresses, CREDENTIALS)
+        self.log = (job.directory / EVENT_LOG_NAME).open()
+        self.events, self.step = [], 0
 
-    def read_cpu_seconds():
-        paths = (Path(f"/proc/{process.pid}/schedstat") for process in coordinators[:2])
-        return [int(path.read_text().split()[0]) / 1e9 for path in paths]
+    def read_cpu_seconds(self):
+        """Return those of the first leader, of a standby, and of all load processes."""
+        paths = (Path(f"/proc/{process.pid}/schedstat") for process in self.processes)
+        seconds = [int(path.read_text().split()[0]) / 1e9 for path in paths]
+        return {"leader": seconds[0], "standby": seconds[1], "load": sum(seconds[3:])}
 
-    def wait_for_event(name):
-        deadline = time.monotonic() + 60
+    def wait_for_event(self, name, timeout_seconds=100.0):
+        deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
-            if not (line := log.readline()):
+            if not (line := self.log.readline()):
                 time.sleep(0.005)
-            elif (event := json.loads(line))["event"] == name:
+                continue
+            self.events.append(event := json.loads(line))
+            if event["event"] == name:
                 return event
-        raise TimeoutError(f"no {name} event: {Path(log.name).read_text()[-2000:]}")
+        raise TimeoutError(f"no {name} event after {[e['event'] for e in self.events[-20:]]}")
 
-    def measure_load(name):
-        before = read_cpu_seconds()
-        start_time = time.monotonic()
-        client.get_status()
-        time.sleep(MEASURED_SECONDS)
-        for role, start, end in zip(("leader", "standby"), before, read_cpu_seconds(), strict=True):
-            results[f"{name}_{role}_%"] = 100 * (end - start) / (time.monotonic() - start_time)
+    def measure_phase(self, name, run_phase):
+        """run_phase may return its duration."""
+        before, start_time = self.read_cpu_seconds(), time.monotonic()
+        reported_seconds = run_phase()
+        seconds = time.monotonic() - start_time
+        result = {role: value - before[role] for role, value in self.read_cpu_seconds().items()}
+        result = {
+            "seconds": reported_seconds or seconds,
+            "leader_cores": result["leader"] / seconds,
+        } | {f"{role}_cpu": value for role, value in result.items()}
+        print(name, json.dumps({key: round(value, 2) for key, value in result.items()}), flush=True)
 
-    def measure_phase(name, start_time, event_name, index=0):
-        before = read_cpu_seconds()[index]
-        end_time = wait_for_event(event_name)["time"]
-        results[f"{name}_s"] = end_time - start_time
-        results[f"{name}_cpu"] = read_cpu_seconds()[index] - before
-        return end_time
+    def run_checkpoint(self):
+        start_time = time.time()
+        self.client.get_status(False, [Command("checkpoint", self.step + 1)])
+        event = self.wait_for_event("commit")
+        self.step = event["step"]
+        return event["time"] - start_time
 
-    def request_checkpoint(step):
-        client.get_status(False, [Command("checkpoint", step + 1)])
+    def run_soak(self, seconds):
+        """Commit once a minute, with uploads of 10 s."""
+        self.job.upload_seconds.value, end_time = 10.0, time.monotonic() + seconds
+        while (start_time := time.monotonic()) < end_time:
+            self.run_checkpoint()
+            time.sleep(max(0.0, start_time + 60 - time.monotonic()))
+        self.job.upload_seconds.value = 0.0
 
-    wait_for_event("running")
-    request_checkpoint(0)
-    step = wait_for_event("commit")["step"]
-    if not is_idle_only:
-        job.upload_seconds.value = MEASURED_SECONDS + 3
-        request_checkpoint(step)
-        time.sleep(2)
-        measure_load("upload")
-        wait_for_event("commit")
-        job.upload_seconds.value = 0.0
-    time.sleep(2)
-    print(f"idle; the leader has pid {coordinators[0].pid}", file=sys.stderr, flush=True)
-    measure_load("idle")
-    if not is_idle_only:
-        generation = wait_for_event("snapshot")["generation"]
-        time.sleep(1)
-        job.killed_generation.value = generation
-        end_time = measure_phase("election", wait_for_event("failure")["time"], "generation")
-        end_time = measure_phase("commit", end_time, "commit")
-        measure_phase("assignment", end_time, "assignment")
-        wait_for_event("running")
-        time.sleep(1)
-        coordinators[0].kill()
-        measure_phase("takeover", time.time(), "generation", index=1)
-    return results
+    def run_election(self):
+        self.job.killed_generation.value = self.events[-1]["generation"]
+        start_time = self.wait_for_event("failure")["time"]
+        return self.wait_for_event("generation")["time"] - start_time
+
+    def run_takeover(self):
+        start_time = time.time()
+        self.processes[0].kill()
+        return self.wait_for_event("generation")["time"] - start_time
+
+    def run_phases(self, soak_seconds):
+        def wait_until_running():
+            self.wait_for_event("running")
+
+        self.measure_phase("startup", wait_until_running)
+        print(f"the leader has pid {self.processes[0].pid}", file=sys.stderr, flush=True)
+        for _ in range(3):
+            time.sleep(3)
+            self.measure_phase("commit", self.run_checkpoint)
+        time.sleep(3)
+        self.measure_phase("idle", lambda: time.sleep(MEASURED_SECONDS))
+        if soak_seconds:
+            self.measure_phase("soak", lambda: self.run_soak(soak_seconds))
+        counts = {
+            name: sum(event["event"] == name for event in self.events)
+            for name in ("generation", "failure", "abort", "commit")
+        }
+        counts["missed_status"] = self.job.missed_status_count.value
+        print("before the faults", json.dumps(counts), flush=True)
+        self.measure_phase("election", self.run_election)
+        self.measure_phase("recovery", wait_until_running)
+        time.sleep(2 * self.job.config.failure_timeout)  # The standbys mute the machines.
+        self.measure_phase("takeover", self.run_takeover)
+        self.measure_phase("recovery", wait_until_running)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--machines", type=int, default=534)
-    parser.add_argument("--idle-only", action="store_true")
+    parser.add_argument("--workers", type=int, default=512)
+    parser.add_argument("--agents", type=int, default=1, help="on each machine")
+    parser.add_argument("--processes", type=int, default=4, help="that emulate the machines")
+    parser.add_argument("--start-seconds", type=float, default=10.0, help="for all machines")
+    parser.add_argument("--soak-seconds", type=float, default=0.0)
+    parser.add_argument("--max-gigabytes", type=float, default=2.5, help="of each process")
     options = parser.parse_args()
-    indexes = range(options.machines)
-    groups = [indexes[start:][:MACHINES_PER_PROCESS] for start in indexes[::MACHINES_PER_PROCESS]]
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     listeners = [create_listener("127.0.0.1", 0) for _ in range(3)]
     with tempfile.TemporaryDirectory() as directory:
         job = SimpleNamespace(
             config=JobConfig(
                 target="job:train",
-                workers=options.machines * 512 // 534,
-                storage_nodes=options.machines,
+                workers=options.workers,
+                storage_nodes=options.workers // options.agents + SPARE_MACHINES,
                 create=True,
                 checkpoint_seconds=1000.0,
-                snapshot_seconds=2 * MEASURED_SECONDS + 8,
                 trial_restore_seconds=None,
             ),
             addresses=tuple(listener.getsockname() for listener in listeners),
+            agent_count=options.agents,
             directory=Path(directory),
-            queues=[multiprocessing.Queue() for _ in groups],
+            queues=[multiprocessing.Queue() for _ in range(options.processes)],
+            max_bytes=int(options.max_gigabytes * 2**30),
+            start_seconds=options.start_seconds,
             start_time=time.monotonic(),
             upload_seconds=multiprocessing.RawValue("d", 0.0),
             killed_generation=multiprocessing.RawValue("i", 0),
+            missed_status_count=multiprocessing.RawValue("i", 0),
         )
         (job.directory / EVENT_LOG_NAME).touch()
         processes = [start_coordinator(job, *item) for item in enumerate(listeners)]
         try:
-            for group in groups:
+            for index in range(options.processes):
                 load = multiprocessing.get_context("fork").Process(
-                    target=lambda group=group: asyncio.run(run_machines(job, group))
+                    target=lambda index=index: asyncio.run(run_machines(job, index))
                 )
                 load.start()
                 processes.append(load)
-            results = measure_phases(job, processes, options.idle_only)
-            print(json.dumps({name: round(value, 2) for name, value in results.items()}))
+            Measurement(job, processes).run_phases(options.soak_seconds)
         finally:
             for process in processes:
                 process.kill()

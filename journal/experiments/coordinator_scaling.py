@@ -30,7 +30,7 @@ from stepmark.agent.actions import KillWorker, StartRestore, StartRewrite, Start
 from stepmark.agent.machine import AgentMachine
 from stepmark.coordinator import node as production
 from stepmark.coordinator.events import LogEvent
-from stepmark.coordinator.machine import CoordinatorMachine
+from stepmark.coordinator.machine import CoordinatorMachine, CoordinatorMessage
 from stepmark.coordinator.spool import DiskSpool
 from stepmark.parts.coding import choose_data_count
 from stepmark.protocol.actions import Publish, Reply
@@ -58,7 +58,7 @@ SAMPLE_SECONDS = 0.002
 ENVIRONMENT = dict.fromkeys(("code", "args", "python", "numpy", "threads"), "0123456789abcdef")
 FINGERPRINT = dict.fromkeys(("dataset", "seed", "batch_size", "sampler"), "0123456789")
 SPOOL = DiskSpool(tempfile.gettempdir()).store_content
-DECODER = msgspec.msgpack.Decoder(production.Request)
+DECODER = msgspec.msgpack.Decoder(CoordinatorMessage)
 # Without this cache, each simulated node holds a copy of the record: over 30 GB at 16,384 ranks.
 storage_machine.expand_record = functools.lru_cache(8)(storage_machine.expand_record)
 storage_machine.decode_envelope = functools.lru_cache(8)(decode_envelope)

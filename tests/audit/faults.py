@@ -86,6 +86,10 @@ for _role in ("worker", "agent", "storage", "coordinator", "leader"):
     register_fault(FAULT_WEIGHTS, 2, f"pause_{_role}")(partial(pause_processes, _role))
 
 
+for _verb, _inject in (("kill", kill_processes), ("pause", pause_processes)):
+    register_fault({}, 0, f"{_verb}_relay")(partial(_inject, "relay"))
+
+
 @register_fault(FAULT_WEIGHTS, 1.5)
 def terminate_node(run, rng):
     """SIGTERM to a node or worker alone, which its launcher answers with a restart."""
@@ -137,6 +141,24 @@ def suspend_worker_forever(run, rng):
         send_signal(processes, signal.SIGSTOP)
         return name
     return None
+
+
+@register_fault({}, 0)
+def suspend_agent_until_detected(run, rng):
+    """Its machine's relay goes on reporting. Only directed scenarios use this fault."""
+    run.wait_until_running()
+    name = next(n.name for n in run.clients.last_status.nodes if n.rank is not None)
+    agent = run.deployment.find_nodes("agent")[name]
+
+    def is_detected():
+        status = run.clients.last_status
+        is_listed = any(node.pid == agent.pid for node in status.nodes)
+        return status.is_leader and (status.waiting_for_ranks or not is_listed)
+
+    send_signal([agent], signal.SIGSTOP)
+    run.wait_until(is_detected, "the detection of a stopped agent", timeout=20)
+    send_signal([agent], signal.SIGCONT)
+    return name
 
 
 def request_user_fault(modes, run, rng):

@@ -335,6 +335,17 @@ BUGS = {
         "parity_kept",
         create_directed_scenario([]),
     ),
+    "relay_hides_stopped_agent": PlantedBug(
+        "relay/machine.py",
+        "            report, age_seconds = process.report, now - process.report_time\n",
+        "            from msgspec.structs import replace\n"
+        "            if now - process.report_time > self._config.retry_seconds:\n"
+        "                counter = process.report.counter + 1\n"
+        "                process.report = replace(process.report, counter=counter)\n"
+        "            report, age_seconds = process.report, 0.0\n",
+        "unattended",
+        create_directed_scenario(["suspend_agent_until_detected"], is_local=False),
+    ),
     "paused_machine_waits": PlantedBug(
         "launch/pause_monitor.py",
         "if self._resume_time is None:",

@@ -53,7 +53,6 @@ class AgentNode(Node):
             for task in (directive.archive_task, directive.restore, directive.rewrite):
                 self.transfers.update_holders(task.holders if task else ())
             self._execute_actions(actions)
-            self.update_addresses(directive.coordinators)
 
     def send_from_worker(self, message) -> None:
         self.call_later(self._pipe_seconds, self._handle_worker_message, message)

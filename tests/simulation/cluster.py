@@ -21,6 +21,7 @@ from tests.simulation.coordinator_node import CoordinatorNode
 from tests.simulation.event_loop import Disk, EventLoop, Host
 from tests.simulation.launch_model import LaunchModel
 from tests.simulation.network import PORTS, Network, Node
+from tests.simulation.relay_node import CLOSE_SECONDS, RelayNode
 from tests.simulation.storage_node import StorageNode
 
 FAILURE_TIMEOUT = 1.2
@@ -158,6 +159,9 @@ class Cluster:
     def list_nodes(self, role: str) -> list:
         return [host.processes[role] for host in self.hosts if role in host.processes]
 
+    def list_relays(self) -> list[RelayNode]:
+        return [host.relay for host in self.hosts if host.relay]
+
     def find_leader(self) -> CoordinatorNode | None:
         leaders = [node for node in self.list_nodes("coordinator") if node.machine.leader]
         return max(leaders, key=lambda node: node.machine.leader.generation, default=None)
@@ -174,20 +178,32 @@ class Cluster:
     def start(self, *hosts: Host) -> None:
         """Start each process of the hosts that is not alive."""
         for host in hosts:
+            if host.relay is None and host in self.hosts:
+                host.relay = RelayNode(self, host)
+                for node in host.processes.values():
+                    node.call_later(0.0, node.connect_to_relay)
             for role in host.roles if host in self.hosts else ():
                 if role not in host.processes:
                     host.processes[role] = NODE_TYPES[role](self, host)
 
-    def crash_node(self, node: Node) -> None:
+    def crash_node(self, node: Node | RelayNode) -> None:
         """Kill one process. Its peers see its connections close."""
         node.kill()
-        for peer in self.network.nodes_by_id.values():
-            if self.network.can_connect(node.host, peer.host):
-                peer.call_later(0.01, peer.handle_disconnect, node)
+        if isinstance(node, RelayNode):
+            node.close_connections()
+        elif node.role != "coordinator":
+            if (relay := (node.host.parent or node.host).relay) and relay.is_running:
+                relay.report_exit(node)
+        else:
+            for peer in self.list_nodes("coordinator") + self.list_relays():
+                if self.network.can_connect(node.host, peer.host):
+                    peer.call_later(CLOSE_SECONDS, peer.handle_disconnect, node)
 
     def cut_power(self, *hosts: Host) -> None:
         for host in hosts:
             host.buffer_index = None
+            if host.relay:
+                host.relay.kill()
             for node in list(host.processes.values()):
                 node.kill()
 

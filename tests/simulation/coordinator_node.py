@@ -2,10 +2,13 @@
 
 import random
 
+from stepmark.coordinator.connections import MachineConnections
 from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
+from stepmark.protocol.actions import Publish
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.control import CoordinatorReport, JobStatus
+from stepmark.protocol.control import CoordinatorList, CoordinatorReport, JobStatus
+from stepmark.protocol.relay import Delivery, MachineReport
 from tests.simulation.gating_model import RandomUploadModes
 from tests.simulation.network import Node
 
@@ -24,6 +27,10 @@ class CoordinatorNode(Node):
         )
         if cluster.settings.has_gated_uploads:
             self.machine.context.measurements.upload_modes = RandomUploadModes(cluster, rng)
+        self.connections = MachineConnections(self.machine)
+        self.coordinator_addresses = host.seed_addresses
+        for relay in cluster.list_relays():
+            relay.call_later(config.retry_seconds, relay.update_connections)
         self._is_advance_scheduled = False
         self._committed = self._proposed = None
         self.call_periodically(config.heartbeat_seconds, self._schedule_tick)
@@ -34,6 +41,26 @@ class CoordinatorNode(Node):
 
     def get_status(self, include_nodes: bool = False) -> JobStatus:
         return self.machine.get_status(self.read_clock(), include_nodes)
+
+    def update_addresses(self, addresses) -> None:
+        self.coordinator_addresses = tuple(dict.fromkeys(self.host.seed_addresses + addresses))
+
+    def publish(self, report) -> None:
+        for address in self.coordinator_addresses:
+            self.network.send(self, self.network.nodes_by_address.get(address), report)
+
+    def receive(self, source, message) -> None:
+        if isinstance(message, CoordinatorList):
+            self.update_addresses(self.coordinator_addresses + message.coordinators)
+        elif not isinstance(message, tuple):
+            self.handle_message(source, message)
+        elif message[0].is_open:
+            self._handle_relayed_message(*message)
+
+    def close_connection(self, connection) -> None:
+        connection.is_open = False
+        self.connections.handle_disconnect(self.read_clock(), connection)
+        self._schedule_tick()
 
     def handle_message(self, source, message) -> None:
         if self.machine.handle_message(self.read_clock(), message):
@@ -46,14 +73,18 @@ class CoordinatorNode(Node):
         self.machine.handle_disconnect(peer.info.process_id)
         self._schedule_tick()
 
+    def _handle_relayed_message(self, connection, message) -> None:
+        if not isinstance(message, MachineReport):
+            self.handle_message(connection.relay, message)
+        elif self.connections.handle_report(self.read_clock(), connection, message):
+            self._schedule_tick()
+
     def _probe_silent_agents(self) -> None:
-        """The kernel of a paused process acknowledges."""
-        if (leader := self.machine.leader) and leader.group:
-            now, stopped = self.read_clock(), leader.group.stopped_agents
-            for key in stopped.list_silent_agents(now):
-                agent = self.network.nodes_by_id.get(key)
-                if agent and self.network.can_connect(self.host, agent.host):
-                    stopped.handle_acknowledgement(key, now)
+        """The kernel of a paused relay acknowledges."""
+        for connection in self.connections.check_silent_agents(now := self.read_clock()):
+            relay = connection.relay
+            if relay.is_alive and self.network.can_connect(self.host, relay.host):
+                self.connections.handle_acknowledgement(connection, now)
 
     def _schedule_tick(self) -> None:
         if not self._is_advance_scheduled:
@@ -64,7 +95,7 @@ class CoordinatorNode(Node):
         self._is_advance_scheduled = False
         self.machine.context.clock.set_offset(self.loop.now - self.read_clock())
         try:
-            actions = self.machine.handle_tick(self.read_clock())
+            actions = self.connections.handle_tick(self.read_clock())
         finally:  # A wrong commit is reported as such, also if the leader then crashes on it.
             proposer = self.machine.proposer
             if (
@@ -78,6 +109,16 @@ class CoordinatorNode(Node):
         for action in actions:
             if isinstance(action, LogEvent):
                 self.cluster.log_event(self.info.name, action.name, **action.fields)
+            elif isinstance(action, Publish):
+                self.publish(action.message)
             else:
-                target = self.network.nodes_by_id.get(action.process_id)
-                self.network.send(self, target, action.message)
+                self._send_to_relay(action.key, action.messages)
+
+    def _send_to_relay(self, connection, messages) -> None:
+        network = self.network
+        for message in messages:
+            if isinstance(message, Delivery):
+                target = network.nodes_by_id.get(message.process_id)
+                if target is None or network.is_dropped(self, target, message.message):
+                    continue
+            network.transmit(self, connection.relay, (connection, message))

@@ -57,6 +57,7 @@ class Host:
     clock_rate: float
     disk: Disk | None = None
     processes: dict[str, Any] = field(default_factory=dict)
+    relay: Any = None
     buffers: list[tuple[bytes, bytes]] = field(default_factory=list)
     buffer_index: Any = None
     """With the buffers, it outlives an agent, but not a power loss."""

@@ -18,7 +18,9 @@ def run_copy(original: Cluster, seconds: float, launch_count: int = 1) -> dict[s
     copy.config, copy.launch_id = original.config, COPY_LAUNCH_ID
     copy.checker = deepcopy(original.checker, {id(original.loop): copy.loop})
     copy.hosts = [
-        replace(host, disk=host.disk and host.disk.create_image(), processes={}, buffers=[])
+        replace(
+            host, disk=host.disk and host.disk.create_image(), processes={}, relay=None, buffers=[]
+        )
         for host in original.hosts
     ]
     for _ in range(launch_count):

@@ -42,9 +42,6 @@ class LauncherNode(Node):
     def handle_message(self, source, message) -> None:
         raise AssertionError(f"a launcher got {message}")
 
-    def update_addresses(self, addresses) -> None:
-        pass
-
     def _search(self) -> None:
         succession, host, now = self.succession, self.host, self.read_clock()
         if succession.is_searching(now):
@@ -90,7 +87,9 @@ class LauncherNode(Node):
         host, addresses = self.host, tuple(self.succession.list_coordinators())
         if addresses != host.seed_addresses:
             host.seed_addresses = addresses
-            for node in host.processes.values():
+            if host.relay:
+                host.relay.call_later(0.0, host.relay.update_connections)
+            if node := host.processes.get("coordinator"):
                 node.update_addresses(node.coordinator_addresses)
         coordinator = host.processes.get("coordinator")
         if coordinator and not self.succession.runs_coordinator:

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from stepmark.protocol.config import digest_join_list
-from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.packing import format_extra_agent_name
 from stepmark.quorum.messages import NodeInfo
 from tests.simulation.event_loop import EventLoop, Host, Process
@@ -40,9 +39,19 @@ class Network:
         return not (self.is_blocked(first, second) or self.is_blocked(second, first))
 
     def send(self, source: "Node", target: "Node | None", message: object) -> None:
-        if target is None or (self.partitions and self.is_blocked(source.host, target.host)):
-            return
-        if self.filters and any(drop(source, target, message) for drop in tuple(self.filters)):
+        if target is not None and not self.is_dropped(source, target, message):
+            self.transmit(source, target, message)
+
+    def is_dropped(self, source: "Node", target: "Node", message: object) -> bool:
+        if self.partitions and self.is_blocked(source.host, target.host):
+            return True
+        return bool(self.filters) and any(
+            drop(source, target, message) for drop in tuple(self.filters)
+        )
+
+    def transmit(self, source: Process, target: Process, message: object) -> None:
+        """Like send, without the filters: they see what a relay carries, and not its messages."""
+        if self.partitions and self.is_blocked(source.host, target.host):
             return
         draw = self._random()
         if draw >= self.loss_probability:
@@ -75,15 +84,12 @@ class Node(Process, ABC):
             join_digest=digest_join_list(host.join_addresses) if host.join_addresses else 0,
             coordinator_address=host.join_addresses and (host.name, PORTS["coordinator"]),
         )
-        self.coordinator_addresses = host.seed_addresses
+        self._report: object = None
         self.network.nodes_by_address[self.info.address] = self
         self.network.nodes_by_id[self.info.process_id] = self
 
     def receive(self, source: "Node", message: object) -> None:
-        if isinstance(message, CoordinatorList):
-            self.update_addresses(self.coordinator_addresses + message.coordinators)
-        else:
-            self.handle_message(source, message)
+        self.handle_message(source, message)
 
     @abstractmethod
     def handle_message(self, source: "Node", message: object) -> None: ...
@@ -91,16 +97,29 @@ class Node(Process, ABC):
     def handle_disconnect(self, peer: "Node") -> None:
         """An agent takes no action when a connection ends."""
 
-    def update_addresses(self, addresses: tuple[tuple[str, int], ...]) -> None:
-        self.coordinator_addresses = tuple(dict.fromkeys(self.host.seed_addresses + addresses))
+    def publish(self, report: object) -> None:
+        self._report = report
+        if relay := self._get_relay():
+            relay.call_locally(relay.handle_report, self, report)
 
-    def publish(self, message: object) -> None:
-        network = self.network
-        for address in self.coordinator_addresses:
-            network.send(self, network.nodes_by_address.get(address), message)
+    def connect_to_relay(self) -> None:
+        if self._report:
+            self.publish(self._report)
+
+    def send_reply(self, target: "Node | None", message: object) -> None:
+        if target is None or target.role != "coordinator":
+            self.network.send(self, target, message)
+        elif (relay := self._get_relay()) and not self.network.is_dropped(self, target, message):
+            relay.call_locally(relay.handle_reply, target.info.address, message)
+
+    def _get_relay(self):
+        return (self.host.parent or self.host).relay
 
     def kill(self) -> None:
+        """Its connection closes late, as after a power loss. See Cluster.crash_node."""
         super().kill()
+        if self._report and (relay := self._get_relay()):
+            relay.call_later(self.cluster.config.failure_timeout, relay.handle_exit, self)
         del self.network.nodes_by_address[self.info.address]
         del self.network.nodes_by_id[self.info.process_id]
         del self.host.processes[self.role]

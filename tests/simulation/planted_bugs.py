@@ -21,6 +21,7 @@ from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.manifests.replication import StorageSet
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord
+from stepmark.relay.machine import RelayMachine
 from stepmark.storage import manifest_store
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.manifest_replica import ManifestReplica
@@ -378,6 +379,21 @@ def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> Iterator[No
         yield
 
 
+def plant_hidden_stopped_agent() -> AbstractContextManager:
+    """The relay takes an open connection for a heartbeat."""
+
+    def handle_deadline(original, relay, now):
+        for process in relay._processes.values():
+            if now - process.report_time > relay._config.heartbeat_seconds:
+                process.report_time = now
+                for connection in relay._connections.values():
+                    connection.sent_counters.pop(process.report.info.process_id, None)
+                process.report = replace(process.report, counter=process.report.counter + 1)
+        return original(relay, now)
+
+    return _wrap_method(RelayMachine, "handle_deadline", handle_deadline)
+
+
 PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "prefetch_cursor": plant_prefetch_cursor,
     "missing_part": plant_missing_part,
@@ -416,4 +432,5 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "unreplicated_membership": plant_unreplicated_membership,
     "deletion_without_manifest": plant_deletion_without_manifest,
     "unprotected_staged_files": plant_unprotected_staged_files,
+    "hidden_stopped_agent": plant_hidden_stopped_agent,
 }

@@ -226,7 +226,7 @@ class RandomFaults:
         self._run_operator()
 
     def crash_process(self) -> None:
-        if nodes := list(self._cluster.network.nodes_by_id.values()):
+        if nodes := [*self._cluster.network.nodes_by_id.values(), *self._cluster.list_relays()]:
             node = self._rng.choice(nodes)
             self._cluster.crash_node(node)
             self._undo_later(self._cluster.start, node.host)
@@ -243,10 +243,11 @@ class RandomFaults:
             self._undo_later(self._cluster.start, host)
 
     def pause_host(self) -> None:
-        for node in self._draw_hosts()[0].processes.values():
-            for process in (node, node.worker) if node.role == "agent" else (node,):
-                process.pause()
-                self._undo_later(process.resume)
+        host = self._draw_hosts()[0]
+        workers = (node.worker for node in host.processes.values() if node.role == "agent")
+        for process in filter(None, (host.relay, *host.processes.values(), *workers)):
+            process.pause()
+            self._undo_later(process.resume)
 
     def fail_worker(self) -> None:
         """One worker may hang for good. When all ranks do, the timeout is half an hour."""
@@ -269,11 +270,12 @@ class RandomFaults:
         self._undo_later(self._cluster.network.partitions.remove, pairs)
 
     def reset_connection(self) -> None:
-        nodes = list(self._cluster.network.nodes_by_id.values())
-        if nodes and (leader := self._cluster.find_leader()):
-            node = self._rng.choice(nodes)
-            leader.call_later(0.0, leader.handle_disconnect, node)
-            node.call_later(0.0, node.handle_disconnect, leader)
+        peers = self._cluster.list_relays() + self._cluster.list_nodes("coordinator")
+        if peers and (leader := self._cluster.find_leader()):
+            peer = self._rng.choice(peers)
+            peer.call_later(0.0, peer.handle_disconnect, leader)
+            if peer not in self._cluster.list_relays():
+                leader.call_later(0.0, leader.handle_disconnect, peer)
 
     def degrade_network(self) -> None:
         network = self._cluster.network

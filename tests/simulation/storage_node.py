@@ -73,7 +73,6 @@ class StorageNode(Node):
             and message.coordinator_id == self.machine.acceptor.state.promised_to
         ):
             self._leader = source
-            self.update_addresses(message.coordinators)
 
     def handle_disconnect(self, peer) -> None:
         if peer is self._leader:
@@ -162,7 +161,7 @@ class StorageNode(Node):
                 case Publish():
                     self.publish(action.message)
                 case Reply():
-                    network.send(self, sender, action.message)
+                    self.send_reply(sender, action.message)
                 case PersistState():
                     self._unsynced = action.state
                     self._call_after_io(self._finish_sync, delay_seconds=self.sync_delay_seconds)
@@ -211,7 +210,7 @@ class StorageNode(Node):
             self._execute_actions(self.machine.handle_manifests_pulled(self.read_clock(), contents))
 
     def _serve_manifests(self, request, sender: Node) -> None:
-        self.network.send(self, sender, self._manifests.read_files(request))
+        self.send_reply(sender, self._manifests.read_files(request))
 
     def _verify_fragments(self, request: ConfirmFragments, sender: Node) -> None:
         attempt = (request.generation, request.attempt)

@@ -73,9 +73,10 @@ def test_promise_that_an_old_disk_image_forgot_is_not_counted():
 
     # B promises generation 2, and the candidate is paused with that promise in hand.
     cluster.network.filters.append(should_drop_message)
-    reports = candidate.machine.registry.storage
-    cluster.run_until(lambda: reports[b.disk.state.node_id].promised_generation == 2)
+    reports, node_id = candidate.machine.registry.storage, b.disk.state.node_id
+    cluster.run_until(lambda: node_id in reports and reports[node_id].promised_generation == 2)
     candidate.pause()
+    cluster.network.partitions.append({(b, candidate.host)})  # Or B's relay reports its exit.
     # B forgets it, and the leader of generation 1 confirms B.
     cluster.replace_disk(b, image)
     cluster.start(b)

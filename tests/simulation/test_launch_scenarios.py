@@ -162,8 +162,9 @@ def test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader():
     cluster = Cluster(settings)
     cluster.run_until(lambda: cluster.list_events("running"))
     cluster.run_until(
-        lambda: all(
-            s._machine.phase is WorkerPhase.COMMITTING for s in cluster.sessions[1].values()
+        lambda: (
+            all(s._machine.phase is WorkerPhase.COMMITTING for s in cluster.sessions[1].values())
+            and all(a.machine.buffers.list_local_snapshots() for a in cluster.list_nodes("agent"))
         )
     )
     find_agent(cluster, 0).kill_worker()
@@ -195,7 +196,7 @@ def test_status_names_recorded_variables_during_an_election(monkeypatch):
     cluster.run_until(lambda: leader.get_status().lost_variables)
     expected = leader.get_status().lost_variables
     find_agent(cluster, 0).kill_worker()
-    cluster.run_until(lambda: leader.get_status().message == "electing a leader")
+    cluster.run_until(lambda: leader.get_status().message == "starting a generation")
     assert leader.get_status().lost_variables == expected
 
 

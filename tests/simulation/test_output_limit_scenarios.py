@@ -23,7 +23,7 @@ def get_uncommitted_size(cluster):
 
 @pytest.mark.parametrize("options", [{}, {"snapshot_seconds": 0.1}, {"trial_restore_seconds": 3.0}])
 def test_uncommitted_output_is_bounded_with_slow_uploads(options):
-    options = {"checkpoint_steps": None, **options}
+    options = {"checkpoint_steps": None, "trial_restore_seconds": None, **options}
     cluster = Cluster(
         Settings(step_count=400, step_seconds=0.01, upload_seconds=1.0, options=options)
     )
@@ -36,7 +36,7 @@ def test_uncommitted_output_is_bounded_with_slow_uploads(options):
     cluster.run_until(is_finished, timeout=600.0)
     assert LIMIT_BYTES <= max(sizes) <= 2 * LIMIT_BYTES
     assert not cluster.list_events("failure")
-    assert len(cluster.list_events("trial")) == ("trial_restore_seconds" in options)
+    assert len(cluster.list_events("trial")) == bool(options["trial_restore_seconds"])
 
 
 def test_ranks_wait_without_a_failure_while_nothing_can_commit():

@@ -16,6 +16,7 @@ from tests.simulation import test_launch_scenarios as launches
 from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_manifest_scenarios as manifests
 from tests.simulation import test_overlap_scenarios as overlap
+from tests.simulation import test_relay_scenarios as relays
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation import test_sharing_scenarios as sharing
 from tests.simulation.checker import Violation
@@ -45,6 +46,10 @@ from tests.simulation.sweep import run_seed
 
 SEEDS_PER_TEST = 60
 DETECTING_SCENARIOS = {
+    "hidden_stopped_agent": (
+        relays.test_stopped_agent_is_replaced_while_its_machine_goes_on_reporting,
+        "liveness",
+    ),
     "prefetch_cursor": (
         checkpoints.test_restore_applies_the_batches_that_were_only_prefetched,
         "exactly_once",

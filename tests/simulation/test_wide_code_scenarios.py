@@ -20,13 +20,13 @@ from tests.simulation.scenario_steps import (
 
 
 def start_fleet(machine_count, domain_sizes=(), **settings):
-    """Return a cluster that has pinned step 4. Only host0 has a coordinator."""
+    """Return a cluster that has pinned a checkpoint. Only host0 has a coordinator."""
     defaults = {"workers": 4, "spares": 2, "coordinators": 1, "step_count": 40}
     cluster = Cluster(Settings(storage_nodes=machine_count, colocated=True, **defaults | settings))
     if domain_sizes:
         assign_domains(cluster, domain_sizes)
     cluster.run_until_step(4)
-    cluster.send_command(Command("pin", 4, edit_id=1))
+    cluster.send_command(Command("pin", cluster.get_committed_step(), edit_id=1))
     cluster.run_until(lambda: cluster.checker.newest.index.edit_ids)
     return cluster
 
@@ -47,9 +47,10 @@ def list_pinned_holders(cluster):
 
 
 def finish_with_intact_pin(cluster):
+    (step,) = (c.step for c in cluster.checker.newest.checkpoints if c.pinned)
     cluster.run_until(lambda: has_full_redundancy(cluster))
     cluster.run_to_end()
-    assert cluster.checker.newest.checkpoints[0].step == 4
+    assert cluster.checker.newest.checkpoints[0].step == step
 
 
 @pytest.mark.parametrize(("machine_count", "code"), [(12, (8, 3)), (32, (16, 4)), (128, (32, 8))])

@@ -11,8 +11,6 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
-
 from stepmark.agent.actions import (
     AgentAction,
     CancelTransfer,
@@ -38,7 +36,6 @@ from stepmark.parts.transfer import Gating, Transfer
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
-from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.gate import Gate
 from stepmark.protocol.launch import extract_options
 from stepmark.protocol.packing import is_extra_agent
@@ -46,7 +43,9 @@ from stepmark.protocol.progress import Progress
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerMessage
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.messages import NodeInfo
-from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
+from stepmark.relay.messages import Disconnected, Received
+from stepmark.relay.uplink import Uplink
+from stepmark.transport.streams import call_in_task_group
 
 ResultT = TypeVar("ResultT")
 LIBRARY_BYTES = 200 << 20
@@ -87,22 +86,14 @@ class AgentNode:
         self._gate.open()
         self._may_gate = config.gate and config.job.upload_bytes_per_second is None
         self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
-        self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
-            tasks,
-            config.coordinators,
-            config.credentials,
-            config.job.failure_timeout,
-            msgspec.msgpack.Decoder(AgentDirective | CoordinatorList),
-            self._handle_directive,
-            lambda _channel, _connected: self._handle_tick(),
-        )
+        self._uplink = Uplink(config, tasks, self._handle_event)
 
     async def run(self, _listener: socket.socket) -> None:
         """The listener is the worker's. The agent keeps it open so that its address is stable."""
         self._tasks.create_task(self._workers.run(self._handle_death, self._handle_exit))
         while True:
             self._handle_tick()
-            await asyncio.sleep(self._config.job.heartbeat_seconds)
+            await self._uplink.wait_for_heartbeat(self._config.job.heartbeat_seconds)
 
     def close(self) -> None:
         self._workers.wait_for_exit()
@@ -141,10 +132,11 @@ class AgentNode:
                 time.monotonic(), pid, machine.part_size, machine.get_stepping_rank(progress)
             )
 
-    def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
-        if isinstance(directive, CoordinatorList):
-            self._links.add_addresses(directive.coordinators)
-            return
+    def _handle_event(self, event: Received | Disconnected) -> None:
+        if isinstance(event, Received) and isinstance(event.message, AgentDirective):
+            self._handle_directive(event.message)
+
+    def _handle_directive(self, directive: AgentDirective) -> None:
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is not directive:
             return
@@ -154,7 +146,6 @@ class AgentNode:
             source.update_holders(task.holders if task else ())
         self._execute_actions(actions)
         self._machine.file_list_requests = self._workers.answer_requests(directive)
-        self._links.update_addresses(directive.coordinators)
         if directive.spare_buffer_size and not is_extra_agent(self._config.name):
             prefault_in_background(self._buffers[:2], directive.spare_buffer_size)
 
@@ -181,7 +172,7 @@ class AgentNode:
         for action in actions:
             match action:
                 case Publish():
-                    self._links.publish(action.message)
+                    self._uplink.publish_report(action.message)
                 case WorkerDirective():
                     self._resize_reserve(action)
                     self._workers.worker.send(action)

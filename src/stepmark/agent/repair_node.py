@@ -5,8 +5,6 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
-
 from stepmark.agent.actions import AgentAction, CancelTransfer, StartRewrite
 from stepmark.agent.machine import AgentMachine
 from stepmark.agent.transfers import Transfers
@@ -14,10 +12,10 @@ from stepmark.parts.transfer import Transfer
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
-from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.progress import Progress
 from stepmark.quorum.messages import NodeInfo
-from stepmark.transport.streams import Channel, CoordinatorLinks
+from stepmark.relay.messages import Disconnected, Received
+from stepmark.relay.uplink import Uplink
 
 
 class RepairNode:
@@ -28,20 +26,12 @@ class RepairNode:
         self._transfers = Transfers(config, [])
         self._transfer = Transfer(job_id=0)
         self._executor = ThreadPoolExecutor(1)
-        self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
-            tasks,
-            config.coordinators,
-            config.credentials,
-            config.job.failure_timeout,
-            msgspec.msgpack.Decoder(AgentDirective | CoordinatorList),
-            self._handle_directive,
-            lambda _channel, _connected: self._handle_tick(),
-        )
+        self._uplink = Uplink(config, tasks, self._handle_event)
 
     async def run(self, _listener: socket.socket) -> None:
         while True:
             self._handle_tick()
-            await asyncio.sleep(self._job.retry_seconds)
+            await self._uplink.wait_for_heartbeat(self._job.retry_seconds)
 
     def close(self) -> None:
         """A repair has no effect before its commit, so it may end at any time."""
@@ -50,23 +40,23 @@ class RepairNode:
         self._machine.rewrite_progress = self._transfer.total_bytes
         self._execute_actions(self._machine.handle_tick(time.monotonic(), Progress()))
 
-    def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
-        if isinstance(directive, CoordinatorList):
-            self._links.add_addresses(directive.coordinators)
-            return
+    def _handle_event(self, event: Received | Disconnected) -> None:
+        if isinstance(event, Received) and isinstance(event.message, AgentDirective):
+            self._handle_directive(event.message)
+
+    def _handle_directive(self, directive: AgentDirective) -> None:
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is directive:
             source = self._transfers.source
             source.job_id, source.generation = directive.job_id, directive.read_generation
             source.update_holders(directive.rewrite.holders if directive.rewrite else ())
             self._execute_actions(actions)
-            self._links.update_addresses(directive.coordinators)
 
     def _execute_actions(self, actions: list[AgentAction]) -> None:
         for action in actions:
             match action:
                 case Publish():
-                    self._links.publish(action.message)
+                    self._uplink.publish_report(action.message)
                 case CancelTransfer():
                     self._transfer.cancelled.set()
                 case StartRewrite():

@@ -95,7 +95,7 @@ class CoordinatorMachine:
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
         self._readers = Readers()
-        self._announcement_time = 0.0
+        self._lacks_reports = False
         self._report_count = 0
         self._coordinator_count = coordinator_count
         self._join_addresses = () if priority is None else join_addresses
@@ -111,20 +111,10 @@ class CoordinatorMachine:
 
     def handle_message(self, now: float, message: CoordinatorMessage) -> bool:
         """Return whether advance() should be called before the next tick."""
-        self._observe_clock(now)
+        self.observe_clock(now)
         match message:
             case AgentReport() | StorageReport() | CoordinatorReport():
-                is_own = message.info.process_id == self.context.info.process_id
-                if is_own or self.other_jobs.filter_report(now, message):
-                    return False
-                if (
-                    isinstance(message, CoordinatorReport)
-                    and message.has_quorum
-                    and not self.leader
-                ):
-                    cutoff_time = now - self.context.config.failure_timeout
-                    self._operations.discard_undelivered_requests(message, cutoff_time)
-                return self.registry.add_report(now, message)
+                return self.handle_report(now, message)
             case RecordContent():
                 if not self._committed_outcome.handle_content(message):
                     self.proposer.handle_content(message)
@@ -146,12 +136,32 @@ class CoordinatorMachine:
                 self._operations.handle_command(now, message)
         return True
 
+    def handle_report(self, report_time: float, report: Report) -> bool:
+        """Like handle_message, after observe_clock. report_time may be in the past."""
+        is_own = report.info.process_id == self.context.info.process_id
+        if is_own or self.other_jobs.filter_report(report_time, report):
+            return False
+        if isinstance(report, CoordinatorReport) and report.has_quorum and not self.leader:
+            cutoff_time = report_time - self.context.config.failure_timeout
+            self._operations.discard_undelivered_requests(report, cutoff_time)
+        return self.registry.add_report(report_time, report)
+
+    def set_lacks_reports(self, lacks_reports: bool) -> None:
+        """While machines are muted, their absence from the registry means nothing."""
+        self._lacks_reports = lacks_reports
+
+    def may_be_stable(self) -> bool:
+        """Whether no standby needs reports, provided that this coordinator has a quorum."""
+        record = self.proposer.committed
+        has_agents = len(self.registry.agents) >= self.context.config.workers
+        return bool(self.proposer.is_proven() and record and not record.outcome and has_agents)
+
     def handle_disconnect(self, process_id: int) -> None:
         self.registry.remove_process(process_id)
 
     def handle_tick(self, now: float) -> list[CoordinatorAction]:
         """Call at least every config.heartbeat_seconds."""
-        self._observe_clock(now)
+        self.observe_clock(now)
         context, proposer, registry = self.context, self.proposer, self.registry
         group = self.leader.group if self.leader else None
         registry.remove_silent_processes(now, group.choose_awaited_agents(now) if group else ())
@@ -159,7 +169,8 @@ class CoordinatorMachine:
         context.leases.remove_expired_leases(now)
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.set_coordinators((context.info.address, *addresses))
-        self._campaign.advance_election(now, self._handover.may_start_election(now, proposer.known))
+        may_start_election = self._handover.may_start_election(now, proposer.known)
+        self._campaign.advance_election(now, may_start_election and not self._lacks_reports)
         proposer.handle_reports(now, registry.get_acceptors())
         if proposer.phase is ProposerPhase.LEADING:
             self._advance_term(now)
@@ -168,7 +179,6 @@ class CoordinatorMachine:
                 self._term.end_generation()
             else:
                 self._term = None
-            self._announce_coordinators(now)
             self._committed_outcome.fetch_record(now, registry.get_acceptors())
         proposer.send_messages(now, registry.get_acceptors())
         return context.take_actions()
@@ -203,6 +213,8 @@ class CoordinatorMachine:
             tuple(drain for drain in self._operations.list_drains() if not drain.is_forced),
             is_listed=bool(self._join_addresses),
             job_join_digest=digest_join_list(join_addresses) if join_addresses else 0,
+            is_stable=has_quorum and self.may_be_stable(),
+            generation=self.proposer.generation if has_quorum else 0,
         )
 
     def list_report_addresses(self) -> tuple[Address, ...]:
@@ -215,7 +227,7 @@ class CoordinatorMachine:
         return CoordinatorList(self.proposer.coordinators, self.registry.job_id)
 
     def get_record(self, now: float) -> RecordReply:
-        self._observe_clock(now)
+        self.observe_clock(now)
         record, leader = self.proposer.committed, self.leader
         if record is None or leader is None or not self.proposer.is_proven():
             return RecordReply(
@@ -254,18 +266,18 @@ class CoordinatorMachine:
 
     def start_probe(self, now: float) -> int | None:
         """Return the probe that confirms a claim of a quorum, or None if there is no such claim."""
-        self._observe_clock(now)
+        self.observe_clock(now)
         return self.proposer.request_probe() if self._has_quorum(now) else None
 
     def is_probe_confirmed(self, probe: int) -> bool:
         return self.proposer.is_probe_confirmed(probe, self.registry.get_acceptors())
 
     def _create_status(self, now: float, include_nodes: bool) -> JobStatus:
-        self._observe_clock(now)
+        self.observe_clock(now)
         context, campaign, final_record = self.context, self._campaign, self._find_final_record()
         record = final_record or self.proposer.committed
         checkpoint = record.get_newest_checkpoint() if record else None
-        missing_quorum = campaign.describe_missing_quorum()
+        missing_quorum = "" if self._lacks_reports else campaign.describe_missing_quorum()
         state: JobState = "waiting" if missing_quorum else "recovering" if record else "starting"
         counters = {f"{name}_count": float(n) for name, n in context.events.counts.items()}
         failure_count = context.events.live_timeline.timeline.count_events("failure")
@@ -348,7 +360,7 @@ class CoordinatorMachine:
         record = proposer.committed
         return bool(record and proposer.is_proven() and proposer.has_quorum(record, followers))
 
-    def _observe_clock(self, now: float) -> None:
+    def observe_clock(self, now: float) -> None:
         tolerance = 2 * self.context.config.heartbeat_seconds
         if self._clock is None:
             self.registry.set_start_time(now)
@@ -358,14 +370,6 @@ class CoordinatorMachine:
                 self.proposer.require_proof()
         self._clock = now
         self.context.clock.observe_time(now)
-
-    def _announce_coordinators(self, now: float) -> None:
-        """A restarted node knows only its seed addresses, which may not include the leader's."""
-        registry, message = self.registry, self.get_coordinator_list()
-        if registry.coordinators and now >= self._announcement_time:
-            self._announcement_time = now + self.context.config.failure_timeout / 2
-            for info in registry.list_processes():
-                self.context.send(info.process_id, message)
 
     def _advance_term(self, now: float) -> None:
         proposer, record = self.proposer, self.proposer.committed

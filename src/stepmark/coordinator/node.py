@@ -14,11 +14,12 @@ from pathlib import Path
 
 import msgspec
 
+from stepmark.coordinator.connections import MachineConnections
 from stepmark.coordinator.events import LogEvent
-from stepmark.coordinator.machine import CoordinatorMachine, CoordinatorMessage
-from stepmark.coordinator.registry import Report
+from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.coordinator.spool import DiskSpool
 from stepmark.errors import StepmarkError
+from stepmark.protocol.actions import Publish
 from stepmark.protocol.config import EVENT_LOG_NAME, NodeConfig
 from stepmark.protocol.control import (
     Command,
@@ -28,6 +29,7 @@ from stepmark.protocol.control import (
     RecordRequest,
     StatusRequest,
 )
+from stepmark.protocol.relay import MachineReport, StorageReply
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 
@@ -44,7 +46,7 @@ GC_THRESHOLD = 50_000
 """Above the object count of a burst of reports, so that none starts a collection."""
 OWNER_TIMEOUT_SECONDS = 60.0
 """A later answer of the archive's store is ignored, because it could stop a job in mid-run."""
-Request = CoordinatorMessage | StatusRequest | RecordRequest
+Request = MachineReport | StorageReply | CoordinatorReport | Command | StatusRequest | RecordRequest
 _DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 logger = logging.getLogger(__name__)
 
@@ -83,7 +85,9 @@ class CoordinatorNode:
             config.coordinators,
         )
         self._machine.proposer.set_spool(DiskSpool(config.data_dir).store_content)
-        self._channels: dict[int, Channel] = {}
+        self._connections: MachineConnections[Channel] = MachineConnections(self._machine)
+        self._peer_channels: dict[int, Channel] = {}
+        """Of the other coordinators, by process id."""
         self._wake = asyncio.Event()
         self._tick_ended = asyncio.Event()
         self._is_idle = False
@@ -145,13 +149,15 @@ class CoordinatorNode:
     def _handle_tick(self, now: float) -> None:
         self._machine.context.clock.set_offset(time.time() - now)
         self._polled_status = None
-        for action in self._machine.handle_tick(now):
+        for action in self._connections.handle_tick(now):
             if isinstance(action, LogEvent):
                 entry = {"time": time.time(), "event": action.name}
                 future = self._event_writer.submit(self._append_event, entry | action.fields)
                 future.add_done_callback(Future.result)  # Logs an unexpected exception.
-            elif channel := self._channels.get(action.process_id):
-                channel.send(action.message)
+            elif isinstance(action, Publish):
+                self._links.publish(action.message)
+            else:
+                action.key.send(*action.messages)
 
     def _append_event(self, entry: dict[str, object]) -> None:
         try:
@@ -177,15 +183,11 @@ class CoordinatorNode:
             addresses = (*self._machine.list_report_addresses(), *self._config.read_coordinators())
             self._links.update_addresses(addresses)
             self._links.publish(self._machine.create_report())
-            self._probe_silent_agents()
-
-    def _probe_silent_agents(self) -> None:
-        if (leader := self._machine.leader) and leader.group:
-            now, stopped = time.monotonic(), leader.group.stopped_agents
-            for key in stopped.list_silent_agents(now):
-                if channel := self._channels.get(key):
-                    stopped.handle_acknowledgement(key, now - channel.read_acknowledgement_age())
-                    channel.send(self._machine.get_coordinator_list())
+            now = time.monotonic()
+            for channel in self._connections.check_silent_agents(now):
+                acknowledgement_time = now - channel.read_acknowledgement_age()
+                self._connections.handle_acknowledgement(channel, acknowledgement_time)
+                channel.send(CoordinatorList(()))
 
     def _get_polled_status(self, now: float) -> JobStatus:
         """A status takes linear time, and every launcher polls. A pause expires the cached one."""
@@ -224,14 +226,17 @@ class CoordinatorNode:
         def handle_request(message: Request) -> None:
             nonlocal process_id
             now = time.monotonic()
-            if isinstance(message, StatusRequest) and not message.include_nodes:
+            if isinstance(message, MachineReport):
+                if self._connections.handle_report(now, channel, message):
+                    self._wake.set()
+            elif isinstance(message, StatusRequest) and not message.include_nodes:
                 channel.send(self._get_polled_status(now))
             elif isinstance(message, StatusRequest | RecordRequest):
                 self._tasks.create_task(self._answer_command(channel, message))
             else:
-                if process_id is None and isinstance(message, Report):
+                if process_id is None and isinstance(message, CoordinatorReport):
                     process_id = message.info.process_id
-                    self._channels[process_id] = channel
+                    self._peer_channels[process_id] = channel
                 if isinstance(message, Command):
                     self._polled_status = None
                 if machine.handle_message(now, message):
@@ -244,7 +249,8 @@ class CoordinatorNode:
                     channel.send(machine.get_coordinator_list())
 
         await channel.dispatch_messages(_DECODER, handle_request)
-        if process_id is not None and self._channels.get(process_id) is channel:
-            del self._channels[process_id]
+        self._connections.handle_disconnect(time.monotonic(), channel)
+        if process_id is not None and self._peer_channels.get(process_id) is channel:
+            del self._peer_channels[process_id]
             machine.handle_disconnect(process_id)
-            self._wake.set()
+        self._wake.set()

@@ -51,7 +51,7 @@ class Operations:
             self.client_ids.append(command.client_id)
         accepted = (report.accepted.generation for report in self._registry.storage.values())
         # A client's first message precedes its first reply, so it has no generation.
-        generation = command.generation or max(accepted, default=0)
+        generation = command.generation or max((self._registry.stable_generation, *accepted))
         launch_ids = {command.launch_id}
         if command.action == "drain" and not command.launch_id:
             processes = self._list_processes()
@@ -97,4 +97,4 @@ class Operations:
         return [request for request in self._requests if request.command.action in actions]
 
     def _list_processes(self) -> list[NodeInfo]:
-        return [self._info, *self._registry.list_processes()]
+        return [self._info, *self._registry.list_processes(), *self._registry.muted.values()]

@@ -40,6 +40,10 @@ class Registry:
         self.node_names: Mapping[int, str] = {}
         """Those of the highest known record."""
         self.coordinators: dict[int, CoordinatorReport] = {}
+        self.muted: dict[int, NodeInfo] = {}
+        """By process id: those that exist, but send this standby no reports."""
+        self.stable_generation = 0
+        """The highest that another coordinator has reported while it was stable."""
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
         self.process_revision = 0
@@ -89,20 +93,39 @@ class Registry:
         self.process_revision += previous is None
         self._reports[process_id] = report
         self._report_times[process_id] = now
+        self.muted.pop(process_id, None)
         self._first_report_times.setdefault(process_id, now)
         self.launch_ids.add(report.info.launch_id)
         if isinstance(report, StorageReport):
             return self._add_storage_report(report)
         if isinstance(report, CoordinatorReport):
             self.coordinators[process_id] = report
-            return previous is None
+            if report.is_stable and report.job_id == self.job_id:
+                self.stable_generation = max(self.stable_generation, report.generation)
+            was_stable = isinstance(previous, CoordinatorReport) and previous.is_stable
+            return previous is None or was_stable != report.is_stable
         if previous is None:
             self.agent_join_time = now
         return self._add_agent_report(report)
 
+    def renew_agent(self, report_time: float, previous: Report, report: Report) -> bool:
+        """A fast add_report for a report that fits a heartbeat. Return whether it applies."""
+        process_id = report.info.process_id
+        if self.agents.get(process_id) is not previous or report.job_id != self.job_id:
+            return False
+        assert isinstance(report, AgentReport)
+        self.agents[process_id] = self._reports[process_id] = report
+        self._report_times[process_id] = report_time
+        return True
+
+    def mute_process(self, info: NodeInfo) -> None:
+        self.remove_process(info.process_id)
+        self.muted[info.process_id] = info
+
     def remove_process(self, process_id: int) -> None:
         report = self._reports.pop(process_id, None)
         self.process_revision += report is not None
+        self.muted.pop(process_id, None)
         report_time = self._report_times.pop(process_id, 0.0)
         self._first_report_times.pop(process_id, None)
         if report and (role := self._find_role(report)):

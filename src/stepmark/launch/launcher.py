@@ -16,6 +16,7 @@ from stepmark.launch.extra_agents import ExtraAgents
 from stepmark.launch.log_forwarding import LogForwarder
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
+from stepmark.launch.relay_client import RelayClient
 from stepmark.launch.serving import (
     create_stop_command,
     get_command_result,
@@ -32,6 +33,7 @@ from stepmark.reader.run_directory import write_job_id
 from stepmark.transport.sockets import Address
 
 POLL_SECONDS = 0.05
+RELAY_POLL_SECONDS = 0.2
 TOTAL_POLLS_PER_SECOND = 200
 """Of all launchers, as long as each polls twice in a failure timeout."""
 MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS = 3.0
@@ -76,6 +78,7 @@ class _StatusPoller:
         if plan.machine:
             minimum_seconds = min(job.workers / TOTAL_POLLS_PER_SECOND, job.failure_timeout / 2)
             self._interval = max(POLL_SECONDS, 2 * job.heartbeat_seconds, minimum_seconds)
+        self._relay = RelayClient(plan.relay) if plan.machine and plan.relay else None
         self._is_closed = False
         self._poll_request = threading.Event()
         threading.Thread(target=self._poll_status, daemon=True).start()
@@ -108,16 +111,28 @@ class _StatusPoller:
             return client.get_status(include_nodes=False)
 
     def _poll_status(self) -> None:
+        """The coordinators are asked only while the relay has had no status for one interval."""
+        client, relay, reply_time = self.client, self._relay, time.monotonic()
         while True:
-            self._poll_request.wait(self._interval)
+            self._poll_request.wait(min(self._interval, RELAY_POLL_SECONDS))
+            is_requested = self._poll_request.is_set()
             self._poll_request.clear()
             if self._is_closed:
                 break
-            if self.include_nodes or self.commands:
-                self.status = self.client.get_status(self.include_nodes, self.commands)
+            is_direct = self.include_nodes or self.commands
+            if relay and not is_direct and (status := relay.fetch_status(client.job_id)):
+                client.accept_status(status)
+                self.status = status
+            elif not is_requested and time.monotonic() - reply_time < self._interval:
+                continue
+            elif is_direct:
+                self.status = client.get_status(self.include_nodes, self.commands)
             else:
-                self.status = self.client.poll_status()
-        self.client.close()
+                self.status = client.poll_status()
+            reply_time = time.monotonic()
+        client.close()
+        if relay:
+            relay.close()
 
 
 def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
@@ -202,7 +217,7 @@ def run_launch(
                 _wait_for_coordinators(poller)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
-            supervisor.stop_nodes(["agent", "coordinator", "storage"], exit_timeout)
+            supervisor.stop_nodes(["agent", "coordinator", "storage", "relay"], exit_timeout)
     return status
 
 

@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
-from stepmark.protocol.config import NodeConfig, Role, digest_join_list
+from stepmark.protocol.config import NodeConfig, ProcessRole, digest_join_list
 from stepmark.protocol.descendants import compute_tag, kill_tagged, tag_descendants
 from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import bind_to_parent, call_at_parent_exit
@@ -42,7 +42,7 @@ class _Shutdown(Exception):
 
 
 def _import_node_class(
-    role: Role, has_target: bool
+    role: ProcessRole, has_target: bool
 ) -> Callable[[NodeConfig, NodeInfo, asyncio.TaskGroup], Node]:
     if role == "storage":
         from stepmark.storage.startup import StorageProcess
@@ -52,6 +52,10 @@ def _import_node_class(
         from stepmark.coordinator.node import CoordinatorNode
 
         return CoordinatorNode
+    if role == "relay":
+        from stepmark.relay.node import RelayNode
+
+        return RelayNode
     if not has_target:
         from stepmark.agent.repair_node import RepairNode
 

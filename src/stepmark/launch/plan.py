@@ -18,7 +18,14 @@ from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.protocol.address_file import write_addresses
-from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
+from stepmark.protocol.config import (
+    JobConfig,
+    NodeConfig,
+    ProcessRole,
+    RelayEndpoint,
+    Role,
+    split_target,
+)
 from stepmark.protocol.gate import create_gate
 from stepmark.reader.client import ControlClient
 from stepmark.reader.lease import DirectoryLease
@@ -71,9 +78,16 @@ class LaunchPlan:
     """Of a `node` command. `nodes` has it only while it runs."""
     other_entries: tuple[Address, ...] = ()
     """Of --join, after `coordinators`."""
+    relay: RelayEndpoint | None = None
 
     def add_node(
-        self, role: Role, name: str, directory: str, bind: Address, host: str, domain: str | None
+        self,
+        role: ProcessRole,
+        name: str,
+        directory: str,
+        bind: Address,
+        host: str,
+        domain: str | None,
     ) -> Address:
         retry = tenacity.Retrying(
             retry=tenacity.retry_if_exception(
@@ -108,6 +122,16 @@ class LaunchPlan:
     def add_witness(self, node_index: int, name: str, directory: str) -> None:
         node, witness = self.nodes[node_index], (name, str(self.run_dir / directory))
         self.nodes[node_index] = replace(node, witnesses=(*node.witnesses, witness))
+
+    def add_relay(self, domain: str | None) -> None:
+        """Give the nodes that were added so far one connection to each coordinator."""
+        address = self.add_node(
+            "relay", f"{self.machine}/relay", "", (LOOPBACK, 0), LOOPBACK, domain
+        )
+        self.relay = RelayEndpoint(
+            address, Credentials(secrets.token_hex(32), is_network_trusted=True)
+        )
+        self.nodes = [replace(node, relay=self.relay) for node in self.nodes]
 
     def add_gate(self) -> None:
         """Let the machine's ranks tell its agents and its storage node when they wait."""
@@ -251,6 +275,7 @@ def plan_machine(
     if plan.nodes[host_index:] and not has_storage:
         plan.add_witness(host_index, f"{plan.machine}/witness", "witness")
     plan.add_gate()
+    plan.add_relay(domain)
     plan.add_address_file((host, port))
     plan.finalize_nodes(options.join, options.token_file)
     plan.coordinator, plan.other_entries = plan.nodes[0], options.other_entries

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CODE, SIGTERM_REPORT
-from stepmark.protocol.config import AgentMemory, NodeConfig, Role
+from stepmark.protocol.config import AgentMemory, NodeConfig, ProcessRole
 from stepmark.protocol.descendants import compute_tag, kill_tagged
 from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
@@ -167,7 +167,7 @@ class Supervisor:
             slot.config = replace(slot.config, job=job, job_id=job_id)
 
     def stop_nodes(
-        self, roles: Collection[Role], timeout_seconds: float = EXIT_TIMEOUT_SECONDS
+        self, roles: Collection[ProcessRole], timeout_seconds: float = EXIT_TIMEOUT_SECONDS
     ) -> None:
         """End the nodes with these roles for good, by force after timeout_seconds."""
         self._stop_slots([s for s in self._slots if s.config.role in roles], timeout_seconds)

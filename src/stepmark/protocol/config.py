@@ -14,6 +14,7 @@ from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
 Role = Literal["storage", "coordinator", "agent"]
+ProcessRole = Literal[Role, "relay"]
 EVENT_LOG_NAME = "events.jsonl"
 MINIMUM_VOTERS = 3
 MAX_COORDINATORS = 9
@@ -139,8 +140,15 @@ class GateDescriptors(Struct, frozen=True):
     """The index of the agent on its machine."""
 
 
+class RelayEndpoint(Struct, frozen=True):
+    address: Address
+    """On the loopback interface."""
+    credentials: Credentials
+    """With a random token, which only the processes of one launcher know."""
+
+
 class NodeConfig(Struct, frozen=True, kw_only=True):
-    role: Role
+    role: ProcessRole
     name: str
     machine: str
     failure_domain: str
@@ -156,6 +164,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     copy_threads: int = 1
     memory: AgentMemory | None = None
     gate: GateDescriptors | None = None
+    relay: RelayEndpoint | None = None
+    """None in a local cluster, where each node counts as a machine and is its own relay."""
     witnesses: tuple[tuple[str, str], ...] = ()
     """The name and the data directory of each witness that this process also runs."""
     args_fingerprint: str = ""

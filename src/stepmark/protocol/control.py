@@ -32,6 +32,10 @@ class CoordinatorReport(Struct, frozen=True, tag=True):
     """Its machine is one of the first hosts of its --join, so its launcher never stops it."""
     job_join_digest: int = 0
     """Of the --join in the job's record. The sender's machine may have joined through another."""
+    is_stable: bool = False
+    """It leads a running launch that has its agents, so the standbys need no reports."""
+    generation: int = 0
+    """The one that it leads with a quorum."""
 
 
 class CoordinatorList(Struct, frozen=True, tag=True):

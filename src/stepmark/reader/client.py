@@ -107,6 +107,12 @@ class ControlClient:
                 return reply
         return self.get_status(include_nodes=False)
 
+    def accept_status(self, status: JobStatus) -> None:
+        """Note a leader's status that a relay has received, and close the idle connections."""
+        self._observe_replies([status])
+        self.add_addresses(status.coordinators)
+        self._pool.close()
+
     def get_records(self) -> list[RecordReply]:
         replies = self._find_leader([RecordRequest()], RecordReply)
         return [reply for reply in replies if reply.encoded_record]

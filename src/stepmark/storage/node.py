@@ -12,11 +12,8 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.config import NodeConfig
-from stepmark.protocol.control import CoordinatorList
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import (
     RELAY_FAN_OUT,
@@ -27,6 +24,8 @@ from stepmark.quorum.messages import (
     StorageDirective,
     WriteRecord,
 )
+from stepmark.relay.messages import Disconnected, Received
+from stepmark.relay.uplink import Uplink
 from stepmark.storage import control_files
 from stepmark.storage.fragment_server import FragmentServer
 from stepmark.storage.fragment_store import FragmentStore
@@ -51,8 +50,8 @@ from stepmark.storage.manifest_store import (
 from stepmark.storage.validation import find_write_problem
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.pool import ConnectionPool
-from stepmark.transport.sockets import send_message
-from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
+from stepmark.transport.sockets import Address, send_message
+from stepmark.transport.streams import call_in_task_group
 
 logger = logging.getLogger(__name__)
 CAPACITY_SECONDS = 30.0
@@ -80,7 +79,7 @@ class StorageNode:
         )
         self._machine.unreadable.update(damaged)
         self._lock = threading.Lock()
-        self._leader_channel: Channel | None = None
+        self._leader_address: Address | None = None
         self._state_writer = ThreadPoolExecutor(1)
         self._collector = ThreadPoolExecutor(1)
         self._manifests = ManifestStore(ManifestDirectory(self._data_dir, staging_dir))
@@ -96,15 +95,7 @@ class StorageNode:
             self._lock,
             lambda write: self._call_in_loop(self._handle_message, write, None),
         )
-        self._links: CoordinatorLinks[MessageToStorage | CoordinatorList] = CoordinatorLinks(
-            tasks,
-            config.coordinators,
-            config.credentials,
-            timeout,
-            msgspec.msgpack.Decoder(MessageToStorage | CoordinatorList),
-            self._handle_message,
-            self._handle_link_change,
-        )
+        self._uplink = Uplink(config, tasks, self._handle_event)
 
     async def run(self, listener: socket.socket) -> None:
         self._server.start(listener)
@@ -115,7 +106,7 @@ class StorageNode:
         threading.Thread(target=self._probe_disk_periodically, daemon=True).start()
         while True:
             self._dispatch_event(self._machine.handle_tick)
-            await asyncio.sleep(self._config.job.retry_seconds)
+            await self._uplink.wait_for_heartbeat(self._config.job.retry_seconds)
 
     def close(self) -> None:
         """Call it after the node's tasks have ended."""
@@ -159,40 +150,35 @@ class StorageNode:
             logger.error("restarting, because %s was wiped or taken over", self._data_dir)
             os._exit(1)
 
-    def _handle_message(
-        self, message: MessageToStorage | CoordinatorList, channel: Channel | None
-    ) -> None:
-        if isinstance(message, CoordinatorList):
-            self._links.add_addresses(message.coordinators)
-            return
+    def _handle_event(self, event: Received | Disconnected) -> None:
+        if isinstance(event, Received):
+            if isinstance(event.message, MessageToStorage):
+                self._handle_message(event.message, event.coordinator)
+        elif event.coordinator in (None, self._leader_address):
+            self._dispatch_event(self._machine.handle_leader_disconnected)
+
+    def _handle_message(self, message: MessageToStorage, sender: Address | None) -> None:
         write = self._machine.expand_write(message) if isinstance(message, WriteRecord) else None
         if write and (problem := find_write_problem(write)):
             self._warnings.log_warning("refused a record of %s: %s", write.version, problem)
             return
-        self._dispatch_event(partial(self._machine.handle_message, message=message), channel)
+        self._dispatch_event(partial(self._machine.handle_message, message=message), sender)
         if isinstance(message, StorageDirective):
             state = self._machine.acceptor.state
             if message.coordinator_id == state.promised_to:
-                self._leader_channel = channel
-                self._links.update_addresses(message.coordinators)
-
-    def _handle_link_change(self, channel: Channel, connected: bool) -> None:
-        if connected:
-            self._dispatch_event(self._machine.handle_tick)
-        elif channel is self._leader_channel:
-            self._dispatch_event(self._machine.handle_leader_disconnected)
+                self._leader_address = sender
 
     def _dispatch_event(
-        self, handle: Callable[[float], list[StorageAction]], sender: Channel | None = None
+        self, handle: Callable[[float], list[StorageAction]], sender: Address | None = None
     ) -> None:
         with self._lock:
             actions = handle(time.monotonic())
         for action in actions:
             match action:
                 case Publish():
-                    self._links.publish(action.message)
+                    self._uplink.publish_report(action.message)
                 case Reply() if sender:
-                    sender.send(action.message)
+                    self._uplink.send_reply(sender, action.message)
                 case PersistState():
                     self._tasks.create_task(self._persist_state(action.state))
                 case VerifyFragments():
@@ -221,7 +207,7 @@ class StorageNode:
         persisted = None if error else state
         self._dispatch_event(partial(self._machine.handle_persisted, state=persisted, error=error))
 
-    async def _verify_fragments(self, request: ConfirmFragments, sender: Channel | None) -> None:
+    async def _verify_fragments(self, request: ConfirmFragments, sender: Address | None) -> None:
         if await self._server.verifier.verify_fragments(request):
             self._dispatch_event(partial(self._machine.handle_verified, request=request), sender)
 
@@ -254,8 +240,8 @@ class StorageNode:
         handle = partial(self._machine.handle_manifests_pulled, contents=contents)
         self._call_in_loop(self._dispatch_event, handle)
 
-    def _serve_manifests(self, request: ReadManifests, sender: Channel) -> None:
-        self._call_in_loop(sender.send, self._manifests.read_files(request))
+    def _serve_manifests(self, request: ReadManifests, sender: Address) -> None:
+        self._call_in_loop(self._uplink.send_reply, sender, self._manifests.read_files(request))
 
     def _write_state(self, state: AcceptorState) -> str:
         """Return the error, or an empty string."""

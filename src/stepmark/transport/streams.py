@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.writer = writer
+        self.address: Address = ("", 0)
+        """As given to open_channel."""
         self._reader = reader
         self._sending: Cipher | None = None
         self._receiving: Cipher | None = None
@@ -63,11 +65,11 @@ class Channel:
         except StopIteration as end:
             return cast(ResultT, end.value)
 
-    def send(self, message: object) -> None:
-        """Queue message, or drop it if the peer has stopped reading. Senders retransmit."""
+    def send(self, *messages: object) -> None:
+        """Queue messages, or drop them if the peer has stopped reading. Senders retransmit."""
         transport = self.writer.transport
         if not transport.is_closing() and transport.get_write_buffer_size() < MAX_QUEUED_BYTES:
-            frame = memoryview(encode_frame(message))
+            frame = memoryview(b"".join(map(encode_frame, messages)))
             transport.write(encrypt_records(self._sending, frame) if self._sending else frame)
 
     async def dispatch_messages(
@@ -99,15 +101,19 @@ class Channel:
         self.writer.transport.abort()
 
 
-async def open_channel(address: Address, credentials: Credentials, timeout: float) -> Channel:
-    """Raises one of CONNECTION_ERRORS."""
+async def open_channel(
+    address: Address, credentials: Credentials, timeout: float | None
+) -> Channel:
+    """Raises one of CONNECTION_ERRORS. With a timeout of None, the peer may stay silent forever."""
     check_host(address[0])
     async with asyncio.timeout(timeout):
         channel = Channel(*await asyncio.open_connection(*address))
+        channel.address = address
         try:
             connection = channel.writer.get_extra_info("socket")
             # After a partition, a new connection is faster than TCP's retransmission backoff.
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(timeout * 1000))
+            milliseconds = int((timeout or 0) * 1000)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
             await channel.authenticate_peer(credentials, is_client=True)
         except BaseException:
             channel.close()
@@ -219,7 +225,7 @@ class CoordinatorLinks(Generic[MessageT]):
         tasks: asyncio.TaskGroup,
         seeds: Iterable[Address],
         credentials: Credentials,
-        timeout: float,
+        timeout: float | None,
         decoder: msgspec.msgpack.Decoder[MessageT],
         handle_message: Callable[[MessageT, Channel], None],
         handle_change: Callable[[Channel, bool], None],
@@ -272,4 +278,4 @@ class CoordinatorLinks(Generic[MessageT]):
         finally:
             self._channels.discard(channel)
             channel.close()
-        self._handle_change(channel, False)
+            self._handle_change(channel, False)

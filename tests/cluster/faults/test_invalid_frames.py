@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stepmark.exchange.listener import STALE_GENERATION, UNEXPECTED_RANK, PeerHello
 from stepmark.parts.messages import CheckFragment, ReadFragment, Refusal, WriteFragment
 from stepmark.protocol.control import Command, CoordinatorReport, JobStatus, StatusRequest
+from stepmark.protocol.relay import ChangedReport, Heartbeat, MachineReport
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import (
     FragmentsConfirmed,
@@ -129,6 +130,7 @@ def test_storage_nodes_refuse_invalid_messages(scenario, nodes):
 def test_coordinator_and_workers_ignore_invalid_messages(scenario, nodes):
     generation = scenario.read_record().version.generation
     info = NodeInfo(7, 7, "other", "other", "other", ("\0", 1))
+    report = StorageReport(info, 1, 7, 1, True, 1 << 40, 7, NO_VERSION, 0, True)
     messages = [
         RecordContent(b"not a record"),
         RecordContent(encode_envelope("not a record")),
@@ -136,16 +138,17 @@ def test_coordinator_and_workers_ignore_invalid_messages(scenario, nodes):
         Command("rollback", step=-1),
         Command("pin", step=1 << 62),
         Command("drain", machine="unknown"),
-        StorageReport(info, 1, 7, 1, True, 1 << 40, 7, NO_VERSION, 0, True),
+        MachineReport(1, (7,), (ChangedReport(report, 0.0),)),
+        MachineReport(1, (7,), heartbeats=(Heartbeat(7, 1, 2, -1.0, None),)),
         CoordinatorReport(replace(info, process_id=8), 1, -1),
     ]
     for message in messages:
         with open_connection(scenario, scenario.find_node(leader=True)) as connection:
             send_message(connection, message)
             send_message(connection, StatusRequest())
-            if isinstance(message, CoordinatorReport):
-                receive_message(connection, msgspec.msgpack.Decoder())
-            assert receive_message(connection, msgspec.msgpack.Decoder(JobStatus)).is_leader
+            while "kind" not in (reply := receive_message(connection, msgspec.msgpack.Decoder())):
+                assert isinstance(message, CoordinatorReport | MachineReport)
+            assert msgspec.convert(reply, JobStatus).is_leader
     for hello, expected in [
         (PeerHello(generation - 1, 1, 0), STALE_GENERATION),
         (PeerHello(generation, 1, 0), UNEXPECTED_RANK),

@@ -1,4 +1,4 @@
-"""Waits for a silent agent whose kernel still answers, if that is cheaper than a rollback."""
+"""Waits for a silent agent whose process still exists, if that is cheaper than a rollback."""
 
 from msgspec.structs import replace
 
@@ -14,24 +14,25 @@ class StoppedAgents:
         self._config = context.config
         self._registry = context.registry
         self._assignments = assignments
-        self._acknowledgement_times: dict[int, float] = {}
+        self._observation_times: dict[int, float] = {}
+        """When each agent's process was last known to exist."""
         self._stopped_times: dict[int, float] = {}
         """When each agent was last known to be stopped."""
 
     def list_silent_agents(self, now: float) -> list[int]:
-        """Send these a message every retry_seconds, for their kernels to acknowledge."""
+        """Call observe_process for these every retry_seconds."""
         return [key for key in self._assignments if self._is_silent(now, key)]
 
-    def handle_acknowledgement(self, process_id: int, acknowledgement_time: float) -> None:
-        self._acknowledgement_times[process_id] = acknowledgement_time
+    def observe_process(self, process_id: int, existence_time: float) -> None:
+        if process_id in self._assignments:
+            known_time = self._observation_times.get(process_id, existence_time)
+            self._observation_times[process_id] = max(known_time, existence_time)
 
     def choose_awaited_agents(self, now: float, rollback_seconds: float) -> list[int]:
         """rollback_seconds is the age of the rollback point plus the duration of a recovery."""
         config, registry, awaited = self._config, self._registry, []
-        for key, acknowledgement_time in self._acknowledgement_times.items():
-            if now - acknowledgement_time < config.failure_timeout / 2 and self._is_silent(
-                now, key
-            ):
+        for key, existence_time in self._observation_times.items():
+            if now - existence_time < config.failure_timeout / 2 and self._is_silent(now, key):
                 silence = registry.get_silence_seconds(now, key)
                 # Without a spare, the job would wait for this agent and then roll back too.
                 has_spare = len(registry.agents) > len(self._assignments)

@@ -1,0 +1,1 @@
+"""Carries the messages of a machine's agents and storage node over one connection."""

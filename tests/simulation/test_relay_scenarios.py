@@ -1,0 +1,169 @@
+"""One connection carries a machine's processes, and standbys get no reports."""
+
+from collections import Counter
+
+import pytest
+
+from stepmark.protocol.control import Command
+from stepmark.protocol.relay import MachineReport
+from stepmark.relay.messages import LauncherPoll
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.scenario_steps import find_agent, start_cluster
+
+
+def start_machines(**options):
+    """Return a cluster whose standby has muted the machines, and a rank without a coordinator."""
+    counts = {"workers": 4, "spares": 1, "storage_nodes": 5}
+    cluster = start_cluster(colocated=True, step_count=200, options=options, **counts)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    assert not find_standby(cluster).machine.registry.agents
+    agents = (find_agent(cluster, rank) for rank in range(4))
+    return cluster, next(agent for agent in agents if "coordinator" not in agent.host.roles)
+
+
+def find_standby(cluster):
+    return next(n for n in cluster.list_nodes("coordinator") if n is not cluster.find_leader())
+
+
+def record_reports(cluster, monkeypatch):
+    """Return a list that gets the target and the content of each MachineReport."""
+    reports, transmit = [], cluster.network.transmit
+
+    def record_message(source, target, packet):
+        if isinstance(packet, tuple) and isinstance(packet[1], MachineReport):
+            reports.append((target, packet[1]))
+        transmit(source, target, packet)
+
+    monkeypatch.setattr(cluster.network, "transmit", record_message)
+    return reports
+
+
+def poll_launcher_status(cluster, host):
+    poll = LauncherPoll(cluster.checker.newest.job_id)
+    return host.relay.machine.handle_poll(host.relay.read_clock(), poll).status
+
+
+def test_standby_gets_no_message_from_a_machine_while_the_job_commits(monkeypatch):
+    cluster, _ = start_machines()
+    reports = record_reports(cluster, monkeypatch)
+    cluster.run_until_step(cluster.get_committed_step() + 10)
+    assert {target for target, _ in reports} == {cluster.find_leader()}
+    assert find_standby(cluster).get_status().message == "standing by"
+
+
+def test_unchanged_processes_send_only_heartbeats_and_the_leader_has_their_whole_reports(
+    monkeypatch,
+):
+    cluster, agent = start_machines()
+    cluster.relaunch_job(checkpoint_steps=1000, trial_restore_seconds=None)
+    cluster.run_for(4 * FAILURE_TIMEOUT)
+    agent, published = agent.host.processes["agent"], {}
+    publish = agent.publish
+    monkeypatch.setattr(agent, "publish", lambda r: publish(published.setdefault(r.counter, r)))
+    reports = record_reports(cluster, monkeypatch)
+    for _ in range(10):
+        cluster.run_for(FAILURE_TIMEOUT / 2)
+        known = cluster.find_leader().machine.registry.agents[agent.info.process_id]
+        assert known == published[known.counter]
+    assert reports and not any(report.changes for _, report in reports)
+
+
+def test_stopped_agent_is_replaced_while_its_machine_goes_on_reporting():
+    cluster, agent = start_machines()
+    registry = cluster.find_leader().machine.registry
+    agent.pause()
+    cluster.run_until(lambda: cluster.list_events("failure"), 1.3 * FAILURE_TIMEOUT)
+    assert cluster.list_events("failure")[0]["machines"] == [agent.host.name]
+    assert agent.host.disk.state.node_id in registry.storage
+    cluster.run_to_end()
+
+
+def test_stopped_storage_node_times_out_while_its_machine_keeps_its_rank():
+    cluster, agent = start_machines()
+    storage = cluster.find_leader().machine.registry.storage
+    agent.host.processes["storage"].pause()
+    cluster.run_until(lambda: agent.host.disk.state.node_id not in storage, 1.1 * FAILURE_TIMEOUT)
+    cluster.run_until_step(cluster.get_committed_step() + 4)
+    assert not cluster.list_events("failure")
+
+
+@pytest.mark.parametrize("target", ["agent", "relay"])
+def test_exit_is_detected_without_a_timeout(target):
+    cluster, agent = start_machines()
+    cluster.crash_node(agent if target == "agent" else agent.host.relay)
+    cluster.run_until(lambda: cluster.list_events("failure"), FAILURE_TIMEOUT / 10)
+    cluster.start(agent.host)
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize("is_rollback_cheap", [False, True])
+def test_stopped_relay_costs_what_a_stopped_agent_does(is_rollback_cheap):
+    cluster, agent = start_machines()
+    if not is_rollback_cheap:
+        cluster.relaunch_job(checkpoint_steps=1000, trial_restore_seconds=None)
+        cluster.run_for(10 * FAILURE_TIMEOUT)
+        agent = next(
+            a for r in range(4) if "coordinator" not in (a := find_agent(cluster, r)).host.roles
+        )
+    failure_count = len(cluster.list_events("failure"))
+    agent.host.relay.pause()
+    cluster.run_for((1.3 if is_rollback_cheap else 6) * FAILURE_TIMEOUT)
+    assert len(cluster.list_events("failure")) == failure_count + is_rollback_cheap
+    agent.host.relay.resume()
+    cluster.run_to_end()
+
+
+def test_successor_waits_for_a_slow_machine_and_leaves_it_its_rank():
+    cluster, agent = start_machines()
+    agent.host.relay.pause()
+    cluster.loop.schedule(FAILURE_TIMEOUT / 8, None, agent.host.relay.resume)
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_until(lambda: (node := cluster.find_leader()) and node.machine.leader.group)
+    assert agent.info.process_id in cluster.find_leader().machine.leader.group.assignments
+
+
+@pytest.mark.parametrize(("fault", "timeouts"), [("crash", 0.3), ("power_loss", 1.5)])
+def test_muted_standby_takes_over(fault, timeouts):
+    cluster, _ = start_machines()
+    leader, standby = cluster.find_leader(), find_standby(cluster)
+    if fault == "crash":
+        cluster.crash_node(leader)
+    else:
+        cluster.cut_power(leader.host)
+    cluster.run_until(lambda: standby.machine.leader, timeouts * FAILURE_TIMEOUT)
+    cluster.run_to_end()
+
+
+def test_muted_standby_takes_over_from_a_leader_that_no_storage_node_hears():
+    cluster, _ = start_machines()
+    leader, standby = cluster.find_leader(), find_standby(cluster)
+    cluster.network.filters.append(
+        lambda source, target, _: source is leader and target is not standby
+    )
+    cluster.run_until(lambda: standby.machine.leader, 1.5 * FAILURE_TIMEOUT)
+
+
+def test_drain_that_only_a_muted_standby_has_received_survives_a_failover():
+    cluster, agent = start_machines()
+    standby = find_standby(cluster)
+    standby.receive(None, Command("drain", machine=agent.host.name))
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_until(lambda: agent.host.name in standby.get_status().drained)
+
+
+def test_launchers_get_the_leaders_status_through_a_recovery_and_none_from_a_silent_leader():
+    cluster, agent = start_machines()
+    for host in cluster.hosts:
+        poll_launcher_status(cluster, host)
+    cluster.run_for(FAILURE_TIMEOUT)
+    generation, states = cluster.find_leader().get_status().generation, Counter()
+    agent.kill_worker()
+    for _ in range(50):
+        cluster.run_for(FAILURE_TIMEOUT / 20)
+        states.update(poll_launcher_status(cluster, host).state for host in cluster.hosts)
+    assert states.keys() <= {"running", "recovering"}
+    assert poll_launcher_status(cluster, agent.host).generation == generation + 1
+    for node in cluster.list_nodes("coordinator"):
+        node.pause()
+    cluster.run_for(1.1 * FAILURE_TIMEOUT)
+    assert poll_launcher_status(cluster, agent.host) is None
