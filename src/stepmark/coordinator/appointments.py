@@ -15,6 +15,7 @@ from stepmark.transport.sockets import Address
 
 SUCCESSOR_COUNT = MAX_PARITY_FRAGMENTS + 1
 """One remains after the largest loss that a job survives."""
+MAX_FORMER_MACHINES = 1024
 
 
 class Appointments:
@@ -100,7 +101,13 @@ class Appointments:
                 )
                 chosen.append(address)
                 self._machines[address], self._seen_times[address] = candidates[address], now
+        if len(self._machines) > len(live) + len(chosen) + MAX_FORMER_MACHINES:
+            self._forget_oldest_machine({*live, *current, *chosen})
         return tuple(sorted({own.address, *chosen}))
+
+    def _forget_oldest_machine(self, needed: Collection[Address]) -> None:
+        for address in sorted(self._machines.keys() - needed, key=self._seen_times.__getitem__)[:1]:
+            del self._machines[address], self._seen_times[address]
 
     def _list_candidates(self, leaving: Collection[tuple[str, int]]) -> dict[Address, NodeInfo]:
         return {

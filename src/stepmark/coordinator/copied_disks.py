@@ -151,7 +151,8 @@ class _LateDisks:
             self._follow_election(nodes)
         if (record := self._record) is None:
             return set()
-        for node in nodes.keys() - self._seen:
+        named = record.member_process_ids.keys() | record.voters  # No other can be a suspect.
+        for node in (nodes.keys() & named) - self._seen:
             self._seen.add(node)
             if _has_missed_launch(nodes[node], record):
                 self._suspect_times[node] = now

@@ -286,6 +286,9 @@ class Drain(Struct, frozen=True, array_like=True):
         return self.machine, self.launch_id
 
 
+MAX_RECORDED_LEADERS = 1024
+
+
 class ArchiveState(Struct, frozen=True, omit_defaults=True):
     """What a job knows of the archive that it writes."""
 
@@ -305,7 +308,7 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
     rollbacks: tuple[tuple[int, int], ...] = ()
     """For each rollback, the sequence of the last record before it, and its target step."""
     version_vector: dict[int, int] = field(default_factory=dict)
-    """By the launch id of each leader, the sequence of the last record that it changed."""
+    """By the launch id of each recent leader, the sequence of the last record that it changed."""
     origin_digest: bytes = b""
     """Of the checkpoint that origin names."""
     published_sequence: int = 0
@@ -322,9 +325,20 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
             force_setattr(self, "published_sequence", 1)
 
     def is_descendant_of(self, other: Self) -> bool:
-        """Copies of a run directory share a job id and sequences, but no later launch id."""
-        vector = self.version_vector
-        return all(vector.get(key, -1) >= value for key, value in other.version_vector.items())
+        """Copies of a run directory share a job id and sequences, but no later launch id.
+
+        A full vector has dropped its oldest entries. The newest entry of other must remain.
+        """
+        vector, others = self.version_vector, other.version_vector
+        oldest = min(vector.values()) if len(vector) >= MAX_RECORDED_LEADERS else 0
+        oldest = min(oldest, max(others.values(), default=0))
+        return all(vector.get(key, -1) >= value for key, value in others.items() if value >= oldest)
+
+    def add_write(self, launch_id: int, sequence: int) -> Self:
+        vector = self.version_vector | {launch_id: sequence}
+        if len(vector) > MAX_RECORDED_LEADERS:
+            del vector[min(vector, key=vector.__getitem__)]
+        return replace(self, version_vector=vector)
 
 
 class CatalogReference(Struct, frozen=True, array_like=True):

@@ -157,8 +157,7 @@ class ArchiveSchedule:
 
     def update_version_vector(self, record: ControlRecord) -> ControlRecord:
         """Call it for every write, also without an archive, which a later launch may add."""
-        entry = {self._context.info.launch_id: record.version.sequence}
-        state = replace(record.archive, version_vector=record.archive.version_vector | entry)
+        state = record.archive.add_write(self._context.info.launch_id, record.version.sequence)
         return record.replace_index(archive=state)
 
     def _is_deferred(self, record: ControlRecord) -> bool:

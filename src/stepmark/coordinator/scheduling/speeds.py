@@ -22,6 +22,8 @@ MINIMUM_RANK_GAIN = 0.02
 MINIMUM_STEP_GAIN = 0.01
 MINIMUM_RETRY_GAIN = 0.03
 """For a gain that exists only if machines that were slow have recovered."""
+MAX_SLOW_MACHINES = 2048
+"""Machines come and go, so the record keeps only the newest measurements."""
 AUTOCORRELATION_FACTOR = 1.2
 """An autocorrelation of 0.2 between samples widens a standard error by this factor."""
 MINIMUM_WORK = 1e-6
@@ -155,10 +157,14 @@ def add_moves(speeds: Speeds, moves: Sequence[Move], step: int) -> Speeds:
     sources = {m.source: (m.work / speeds.weights.get(m.rank, 1.0), step) for m in moves}
     return replace(
         speeds,
-        machines=speeds.machines | sources,
+        machines=_keep_newest_machines(speeds.machines | sources),
         moves=tuple(moves),
         batch_count=speeds.batch_count + 1,
     )
+
+
+def _keep_newest_machines(machines: dict[str, tuple[float, int]]) -> dict[str, tuple[float, int]]:
+    return dict(sorted(machines.items(), key=lambda item: item[1][1])[-MAX_SLOW_MACHINES:])
 
 
 def evaluate_moves(speeds: Speeds, measured: Measurement, step: int) -> Speeds:
