@@ -474,3 +474,10 @@ The relay changes the order of the simulator's random draws, and so the timing o
 | `test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader` | It kills the worker once every snapshot is sealed | In 3 of 10 seeds there was no local set to recover from. |
 | `test_coordinator_and_workers_ignore_invalid_messages` | The invalid report is inside a `MachineReport` | It also sends a heartbeat without a base. |
 | `crash_process`, `pause_host`, `reset_connection` | They include the relays | A reset now affects all processes of a machine. |
+
+## Packed ranks
+
+- `NoticeFaults` sent no notice once the current leader had decided an outcome. It now also sends none once an earlier leader has committed one,
+  after which the launchers have exited. Seed 71,000,013 reached that case, and destroyed five of ten disks of a job that had ended.
+- Three in five notice seeds now run with extra agents, which changes their schedules. The stub of a rank group in `move_replay.py` has no extra agent.
+- No multi-process test needed `--no-pack-ranks`: those that expect a wait for a spare use `stepmark run`, which starts no extra agent.

@@ -1,6 +1,7 @@
 """SIGTERM to several machines, whose disks are deleted as soon as their launchers exit."""
 
 import random
+from collections.abc import Callable
 from dataclasses import replace
 
 from stepmark.protocol.control import Command, JobStatus
@@ -16,8 +17,16 @@ def create_notice(host: Host) -> Command:
     return Command("drain", machine=host.name, is_forced=True, launch_id=launch_id)
 
 
-def send_notice(cluster: Cluster, host: Host, seconds: float = NOTICE_SECONDS) -> None:
-    """Model the launcher of host after SIGTERM. SIGKILL follows after seconds."""
+def send_notice(
+    cluster: Cluster,
+    host: Host,
+    seconds: float = NOTICE_SECONDS,
+    reclaim_host: Callable[[Host], None] | None = None,
+) -> None:
+    """Model the launcher of host after SIGTERM. SIGKILL follows after seconds.
+
+    Then reclaim_host is called, which by default destroys the machine.
+    """
     deadline, notice = cluster.loop.now + seconds, create_notice(host)
     cluster.log_event("faults", "notice", host=host.name)
 
@@ -37,7 +46,7 @@ def send_notice(cluster: Cluster, host: Host, seconds: float = NOTICE_SECONDS) -
             cluster.log_event("faults", "reclaimed", host=host.name, has_exited=has_exited)
             for node in list(host.processes.values()):
                 cluster.crash_node(node)
-            cluster.destroy_host(host)
+            (reclaim_host or cluster.destroy_host)(host)
         else:
             cluster.send_command(notice)
             cluster.loop.schedule(POLL_SECONDS, None, poll_status)

@@ -32,7 +32,7 @@ class PackingModel:
         """Their launchers start no extra agent."""
         self.extra_hosts: dict[Host, Host] = {}
         self._cluster = cluster
-        self._rank_bytes = rank_bytes or dict.fromkeys(range(cluster.settings.workers), RANK_BYTES)
+        self.rank_bytes = rank_bytes or dict.fromkeys(range(cluster.settings.workers), RANK_BYTES)
         self._poll_status()
 
     def _poll_status(self) -> None:
@@ -83,7 +83,7 @@ class PackingModel:
             rank = machine.memory and machine.memory.rank
             if machine.directive.assignment and agent.worker.read_progress().activity == "stepping":
                 rank = machine.directive.assignment.rank
-            peak_bytes = self._rank_bytes.get(rank, 0)
+            peak_bytes = self.rank_bytes.get(rank, 0)
             machine.memory = MemoryReport(IDLE_BYTES, available, self.may_pack, rank, peak_bytes)
 
     def _check_memory(self, host: Host) -> None:
@@ -92,7 +92,7 @@ class PackingModel:
         ranks = [
             d.assignment.rank for d in directives if d.assignment and d.generation == generation
         ]
-        peak_bytes = sum(self._rank_bytes[rank] for rank in ranks)
+        peak_bytes = sum(self.rank_bytes[rank] for rank in ranks)
         is_within_limit = len(ranks) < 2 or peak_bytes <= self._get_memory_bytes(host)
         require(is_within_limit, "memory", f"the ranks {ranks} exceed the memory of {host.name}")
 

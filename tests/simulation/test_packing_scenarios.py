@@ -4,7 +4,7 @@ import pytest
 
 from stepmark.coordinator.scheduling.packing import LAUNCH_JOIN_TIMEOUTS
 from stepmark.protocol.control import Command
-from tests.simulation.cluster import FAILURE_TIMEOUT, StepError
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings, StepError
 from tests.simulation.notice_faults import send_notice
 from tests.simulation.packing_model import RANK_BYTES, PackingModel
 from tests.simulation.scenario_steps import (
@@ -14,6 +14,7 @@ from tests.simulation.scenario_steps import (
     start_cluster,
     stop_and_shut_down,
 )
+from tests.simulation.violations import Violation
 
 
 def start_packing_cluster(**settings):
@@ -180,3 +181,31 @@ def test_sigterm_to_all_machines_starts_no_agent():
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert cluster.checker.newest.outcome.state == "stopped"
     assert not cluster.list_events("extra_agent")
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="the ranks' memory is not known yet")
+def test_new_job_survives_a_loss_before_its_first_step():
+    cluster = Cluster(Settings(workers=4, setup_seconds=3.0))
+    PackingModel(cluster)
+    cluster.run_until(lambda: cluster.list_events("assignment"))
+    destroy_agents(cluster, 1)
+    cluster.run_to_end(30.0)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="peaks are checked only at an assignment")
+def test_packed_ranks_whose_memory_grows_stay_within_their_machine():
+    cluster, model = start_packing_cluster()
+    destroy_agents(cluster, 1)
+    run_further_steps(cluster)
+    model.rank_bytes = dict.fromkeys(model.rank_bytes, 2 * RANK_BYTES)
+    run_further_steps(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job stops instead of waiting")
+def test_job_waits_for_machines_after_a_notice_that_leaves_too_little_memory():
+    cluster, model = start_packing_cluster(workers=6, storage_nodes=6, colocated=True)
+    model.default_memory_bytes = int(1.5 * RANK_BYTES)
+    cluster.run_for(FAILURE_TIMEOUT)
+    send_notice(cluster, cluster.hosts[5])
+    cluster.run_until(lambda: len(cluster.hosts) == 5)
+    assert cluster.checker.newest.outcome is None

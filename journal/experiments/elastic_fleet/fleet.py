@@ -104,15 +104,15 @@ class Fleet:
             shutil.rmtree(directory, ignore_errors=True)
 
     def send_notice(self, indexes, notice_seconds=30):
-        """Return each command's exit code, or None if it has missed the deadline."""
-        processes = [self.processes[index] for index in indexes]
+        """Log each command's exit code, which is None if it has missed the deadline."""
+        processes, start_time = [self.processes[index] for index in indexes], time.monotonic()
         for process in processes:
             process.terminate()
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: all(p.poll() is not None for p in processes), notice_seconds)
         exit_codes = [process.poll() for process in processes]
+        self.log_message(f"exit codes {exit_codes} after {time.monotonic() - start_time:.1f} s")
         self.destroy_machines(indexes)
-        return exit_codes
 
     def run_command(self, *arguments):
         connection = [f"--join={self._get_join_list()}", f"--token-file={self._token_file}"]

@@ -1,6 +1,7 @@
 """A lockstep job whose output depends on every record and on every state element of every rank.
 
 After each step, repeated ones too, rank 0 appends "STEP UNIX_TIME PROCESS_ID" to $STEP_LOG.
+With $IMPORT_TORCH, the import takes as long as that of a PyTorch job.
 """
 
 import argparse
@@ -11,6 +12,9 @@ import time
 import numpy as np
 
 import stepmark
+
+if os.environ.get("IMPORT_TORCH"):
+    import torch  # noqa: F401
 
 COLUMN_COUNT = 8192
 ROWS_PER_MEGABYTE = 16

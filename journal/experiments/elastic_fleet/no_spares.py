@@ -3,16 +3,22 @@
 Usage: python no_spares.py SCENARIO NEW_DIRECTORY
 """
 
+import contextlib
 import itertools
 import os
 import random
+import re
 import statistics
 import sys
 import threading
 import time
+from collections import Counter
 from functools import partial
+from pathlib import Path
 
-from fleet import Fleet, wait_until
+from fleet import Fleet, list_process_tree, wait_until
+
+from stepmark.reader.job import Job
 
 SLEEPING_STEPS = ["--sleep-seconds=0.25"]
 
@@ -28,7 +34,7 @@ def choose_machines(fleet, count):
 
 def measure_fault(fleet, name, inject_fault):
     start_time, first = time.time(), len(fleet.read_steps()) - 1
-    thread = threading.Thread(target=lambda: fleet.log_message(name, "returned", inject_fault()))
+    thread = threading.Thread(target=inject_fault)
     thread.start()
     wait_until(lambda: len({pid for _, _, pid in fleet.read_steps()[first:]}) > 1, 180)
     fleet.wait_for_steps(1)
@@ -59,11 +65,16 @@ def wait_until_repaired(fleet, redundancy):
 
 
 def run_loss(directory, workers, machine_count, is_silent=False):
-    with Fleet(directory, workers, 160, 16, SLEEPING_STEPS) as fleet:
+    with Fleet(directory, workers, 110, 16, SLEEPING_STEPS) as fleet:
         fleet.create_job(machine_count)
         fleet.wait_for_steps(random.randint(60, 80))
         lose_machines(fleet, 3, is_silent)
         fleet.check_output()
+
+
+def add_machines(fleet, count):
+    for _ in range(count):
+        fleet.start_machine()
 
 
 def run_half(directory):
@@ -74,8 +85,7 @@ def run_half(directory):
             lose_machines(fleet, count)
             wait_until_repaired(fleet, 3 if count == 3 else 2)
         for count in (3, 5):
-            start_machines = lambda count=count: [fleet.start_machine() for _ in range(count)]  # noqa: E731
-            measure_fault(fleet, f"{count} joins", start_machines)
+            measure_fault(fleet, f"{count} joins", partial(add_machines, fleet, count))
         fleet.check_output()
 
 
@@ -104,7 +114,39 @@ def run_step_time(directory, cores_per_machine):
         fleet.check_output()
 
 
+def read_machine_bytes(fleet, index):
+    """Return the anonymous memory of a machine's processes, and the size of its buffers."""
+    total_bytes, buffers = 0, {}
+    for pid in list_process_tree(fleet.processes[index].pid):
+        with contextlib.suppress(OSError, TypeError):
+            status = Path(f"/proc/{pid}/status").read_text()
+            total_bytes += 1024 * int(re.search(r"RssAnon:\s+(\d+)", status)[1])
+            for path in Path(f"/proc/{pid}/fd").iterdir():
+                if "memfd" in os.readlink(path):
+                    buffers[path.stat().st_ino] = 512 * path.stat().st_blocks
+    return total_bytes + sum(buffers.values())
+
+
+def run_memory(directory):
+    """Compare the projected peaks with the memory of a machine that takes a second rank."""
+    with Fleet(directory, 4, 150, 300, SLEEPING_STEPS, ["--snapshot-seconds=3"]) as fleet:
+        fleet.create_job(4)
+        fleet.wait_for_steps(50)
+        with contextlib.closing(Job.open_directory(fleet.directory / "machine-0")) as job:
+            fleet.log_message(
+                "projected MB:", job.get_view().record.diagnostics.rank_peak_megabytes
+            )
+        fleet.destroy_machines([3])
+        peaks = Counter()
+        while fleet.get_furthest_step() < fleet.steps - 1:
+            peaks |= Counter({i: read_machine_bytes(fleet, i) // 10**6 for i in fleet.processes})
+            time.sleep(0.05)
+        fleet.log_message("highest MB of each machine:", dict(peaks))
+        fleet.check_output()
+
+
 SCENARIOS = {
+    "memory": run_memory,
     "3-of-16": partial(run_loss, workers=16, machine_count=16),
     "3-of-16-with-spares": partial(run_loss, workers=16, machine_count=19),
     "3-of-16-silent": partial(run_loss, workers=16, machine_count=16, is_silent=True),
