@@ -118,6 +118,15 @@ def test_rank_of_a_quarantined_machine_is_packed():
     assert bad_host.name in cluster.find_leader().get_status().quarantined
 
 
+def test_extra_agent_starts_while_a_machine_is_silent_and_ends_if_it_returns():
+    cluster, model = start_packing_cluster()
+    links = cluster.partition_network(cluster.list_hosts("agent")[-1:])
+    cluster.run_until(lambda: model.extra_hosts)
+    cluster.network.partitions.remove(links)
+    run_further_steps(cluster)
+    assert not model.extra_hosts and not cluster.list_events("failure")
+
+
 def test_machines_with_no_pack_ranks_start_no_agent():
     cluster, model = start_packing_cluster()
     model.may_pack = False

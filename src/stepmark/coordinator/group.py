@@ -71,6 +71,7 @@ class RankGroup:
         self._start_time = self._event_time = self._scan_time = now
         self._stalled_stop = StalledStopDetector(context.config, self._start_step)
         self._preloads: dict[int, int] = {}
+        self._silent_agents: list[int] = []
         self._interruption_time: float | None = None
 
     def has_lost_agent(self) -> bool:
@@ -126,6 +127,22 @@ class RankGroup:
         rollback_seconds = now - self.checkpoints.boundary_time + self._history.recovery_seconds
         stopped = self.stopped_agents
         return stopped.choose_awaited_agents(now, rollback_seconds) if self.is_running else []
+
+    def list_silent_agents(self, now: float) -> list[int]:
+        """Return the ranks' agents that were suspected at the last scan."""
+        if self.is_scanned:
+            limit, registry = self._get_suspicion_seconds(), self._context.registry
+            keys = self.assignments if registry.get_longest_silence_seconds(now) > limit else ()
+            self._silent_agents = [
+                key
+                for key in keys
+                if key in registry.agents and registry.get_silence_seconds(now, key) > limit
+            ]
+        return self._silent_agents
+
+    def _get_suspicion_seconds(self) -> float:
+        config = self._context.config
+        return max(SUSPICION_HEARTBEATS * config.heartbeat_seconds, config.failure_timeout / 4)
 
     def list_lagging_ranks(self) -> tuple[int, ...]:
         return tuple(sorted({*self.detector.lagging_ranks, *self.stopped_agents.ranks}))
@@ -248,17 +265,14 @@ class RankGroup:
         """Return the rank whose part each agent must load. Spares preload suspected ranks."""
         if not self.is_running:
             return {key: assignment.rank for key, assignment in self.assignments.items()}
-        config, registry = self._context.config, self._context.registry
+        registry = self._context.registry
         if not spares:
             return {}
         if not self.is_scanned:
             return {key: rank for key, rank in self._preloads.items() if key in spares}
-        limit = max(SUSPICION_HEARTBEATS * config.heartbeat_seconds, config.failure_timeout / 4)
-        has_silence = registry.get_longest_silence_seconds(now) > limit
+        limit = self._get_suspicion_seconds()
         suspects = set(self.detector.suspected_ranks).union(
-            assignment.rank
-            for key, assignment in (self.assignments.items() if has_silence else ())
-            if key in registry.agents and registry.get_silence_seconds(now, key) > limit
+            self.assignments[key].rank for key in self.list_silent_agents(now)
         )
         kept = {
             key: rank for key, rank in self._preloads.items() if rank in suspects and key in spares

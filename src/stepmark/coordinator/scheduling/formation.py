@@ -156,8 +156,10 @@ class GroupFormation:
     def update_extra_agents(
         self, now: float, record: ControlRecord, group: RankGroup | None, draining: Collection[int]
     ) -> None:
-        if group is None or not group.assignments.keys().isdisjoint(draining):
-            self.packing.request_agents(now, record, self._plan_packing(now, record, draining))
+        """They start as soon as a rank's agent is suspected, which hides the job's import."""
+        leaving = {*draining, *(group.list_silent_agents(now) if group else ())}
+        if group is None or not group.assignments.keys().isdisjoint(leaving):
+            self.packing.request_agents(now, record, self._plan_packing(now, record, leaving))
         elif group.is_running:
             self.packing.keep_agents(group.extra_agent_names)
 
