@@ -15,6 +15,8 @@ from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Drain
 
 MAX_CLIENT_IDS = 32
+DRAIN_EXPIRY_SECONDS = 60.0
+"""The drain of a launcher that is gone is dropped after this long, when a new request arrives."""
 
 
 class _Request(NamedTuple):
@@ -59,6 +61,7 @@ class Operations:
         for launch_id in launch_ids:
             request = _Request(replace(command, generation=0, client_id=0), launch_id)
             if request not in self._requests:
+                self._discard_obsolete_requests(now)
                 self._first_times[request] = now
             self._requests[request] = max(generation, self._requests.get(request, 0))
             if command.action in ("stop", "drain") and not command.is_forced:
@@ -92,6 +95,18 @@ class Operations:
             for request in self._list_requests("drain")
             if self._first_times[request] > start_time
         ]
+
+    def _discard_obsolete_requests(self, now: float) -> None:
+        """The record keeps the drains that matter, and a signalled launcher repeats its own."""
+        deadline = now - DRAIN_EXPIRY_SECONDS
+        if old := [r for r in self._list_requests("drain") if self._first_times[r] < deadline]:
+            live = {info.launch_id for info in self._list_processes()}
+            for request in old:
+                if request.launch_id not in live:
+                    del self._requests[request]
+        for times in (self._first_times, self._receive_times):
+            for request in times.keys() - self._requests.keys():
+                del times[request]
 
     def _list_requests(self, *actions: str) -> list[_Request]:
         return [request for request in self._requests if request.command.action in actions]

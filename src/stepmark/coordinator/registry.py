@@ -8,6 +8,7 @@ from stepmark.coordinator.voters import choose_witnesses
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
 from stepmark.protocol.control import CoordinatorReport
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.quorum.identities import is_replaced
 from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import ControlRecord
@@ -15,6 +16,7 @@ from stepmark.quorum.record import ControlRecord
 Report = StorageReport | AgentReport | CoordinatorReport
 VERIFICATION_FAILURE_LIMIT = 2
 AVOID_SECONDS = 600.0
+MAX_FORMER_LAUNCHERS = 1024
 
 
 def get_job_id(report: Report) -> int:
@@ -52,13 +54,15 @@ class Registry:
         self.is_bound = False
         """job_id is final: the run directory names it, or this coordinator has led it."""
         self.launch_ids: set[int] = set()
-        """Of every process that has reported, also if it is down now."""
+        """Of the processes that have reported, and of the last launchers that are gone."""
+        self._former_launch_ids: dict[int, None] = {}
+        """In the order in which their last process was removed."""
         self.timed_out: dict[int, float] = {}
         """Seconds of silence of the processes that the last check removed."""
         self.agent_exit_time = float("-inf")
         """The time of the last report of the agents that are gone."""
         self.agent_join_time = float("-inf")
-        """The time of the newest agent's first report."""
+        """The time of the newest regular agent's first report."""
         self.rank_peaks = RankPeaks()
         self.exited_agent: tuple[float, NodeInfo] | None = None
         """The last that closed its connection, with the time of its last report."""
@@ -70,6 +74,8 @@ class Registry:
         """By name: the processes that have recently ended or timed out, with their last report."""
         self._removed_disks: dict[int, tuple[float, StorageReport]] = {}
         """The same for storage nodes and witnesses, by node identity."""
+        self._process_counts: Counter[int] = Counter()
+        """By launch id."""
         self._verification_failures: Counter[int] = Counter()
         self._stage_counts: Counter[tuple[object, ...] | None] = Counter()
         self._failure_timeout = failure_timeout
@@ -95,7 +101,10 @@ class Registry:
         self._report_times[process_id] = now
         self.muted.pop(process_id, None)
         self._first_report_times.setdefault(process_id, now)
-        self.launch_ids.add(report.info.launch_id)
+        self.launch_ids.add(launch_id := report.info.launch_id)
+        if previous is None:
+            self._process_counts[launch_id] += 1
+            self._former_launch_ids.pop(launch_id, None)
         if isinstance(report, StorageReport):
             return self._add_storage_report(report)
         if isinstance(report, CoordinatorReport):
@@ -104,7 +113,7 @@ class Registry:
                 self.stable_generation = max(self.stable_generation, report.generation)
             was_stable = isinstance(previous, CoordinatorReport) and previous.is_stable
             return previous is None or was_stable != report.is_stable
-        if previous is None:
+        if previous is None and not is_extra_agent(report.info.name):
             self.agent_join_time = now
         return self._add_agent_report(report)
 
@@ -128,6 +137,8 @@ class Registry:
         self.muted.pop(process_id, None)
         report_time = self._report_times.pop(process_id, 0.0)
         self._first_report_times.pop(process_id, None)
+        if report:
+            self._remove_from_launcher(report.info.launch_id)
         if report and (role := self._find_role(report)):
             self._removed[report.info.name] = (report_time, role, report.info)
         if agent := self.agents.pop(process_id, None):
@@ -248,6 +259,16 @@ class Registry:
             self.excluded = {}
             self.storage = {r.node_id: r for r in reports if self._may_join(r)}
             self.storage_revision += 1
+
+    def _remove_from_launcher(self, launch_id: int) -> None:
+        self._process_counts[launch_id] -= 1
+        if self._process_counts[launch_id]:
+            return
+        del self._process_counts[launch_id]
+        self._former_launch_ids[launch_id] = None
+        if len(self._former_launch_ids) > MAX_FORMER_LAUNCHERS + len(self.muted):
+            del self._former_launch_ids[oldest := next(iter(self._former_launch_ids))]
+            self.launch_ids.discard(oldest)
 
     def _may_join(self, report: StorageReport) -> bool:
         """Serving must not make the job depend on another disk, unless that replaces one."""
