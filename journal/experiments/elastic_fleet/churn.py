@@ -43,6 +43,7 @@ def measure_machine(fleet, index):
         with contextlib.suppress(OSError):
             parts = path.relative_to(directory).parts
             name = parts[1] if parts[0] == "storage" and parts[1:] else parts[0]
+            name = name.partition("-")[0]
             usage[f"{name}_bytes"] += path.stat().st_size * path.is_file()
             usage["file_count"] += 1
     return usage

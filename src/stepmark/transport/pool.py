@@ -12,6 +12,13 @@ from stepmark.transport.sockets import Address, connect
 MAX_IDLE_CONNECTIONS = 64
 
 
+def _is_closed_by_peer(connection: socket.socket) -> bool:
+    """An idle connection is readable only then."""
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    return bool(poller.poll(0))
+
+
 class ConnectionPool:
     """Thread-safe."""
 
@@ -23,12 +30,11 @@ class ConnectionPool:
     def acquire_connection(self, address: Address, timeout_seconds: float) -> socket.socket:
         """Return a connection, which the caller must release or close. Raises OSError."""
         while connection := self._pop_idle(address):
-            poller = select.poll()
-            poller.register(connection, select.POLLIN)
-            if not poller.poll(0):  # An idle connection is readable only if the peer closed it.
+            if not _is_closed_by_peer(connection):
                 connection.settimeout(timeout_seconds)
                 return connection
             connection.close()
+        self._discard_closed_connections()
         return connect(address, self._credentials, timeout_seconds)
 
     def release_connection(self, address: Address, connection: socket.socket) -> None:
@@ -53,6 +59,13 @@ class ConnectionPool:
         with self._lock:
             while self._idle:
                 self._idle.pop()[1].close()
+
+    def _discard_closed_connections(self) -> None:
+        """Nobody asks for those to a machine that is gone, and each holds its buffers."""
+        with self._lock:
+            for entry in [entry for entry in self._idle if _is_closed_by_peer(entry[1])]:
+                self._idle.remove(entry)
+                entry[1].close()
 
     def _pop_idle(self, address: Address) -> socket.socket | None:
         with self._lock:

@@ -136,6 +136,25 @@ def test_pool_reuses_a_connection_until_the_peer_closes_it():
     pool.close()
 
 
+def test_pool_frees_the_connections_of_a_peer_that_is_gone():
+    pool, connections = ConnectionPool(CREDENTIALS), []
+    with (
+        create_listener("127.0.0.1", 0) as first,
+        create_listener("127.0.0.1", 0) as second,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        for listener in (first, second):
+            accepted = executor.submit(
+                lambda server: authenticate_client(server.accept()[0], CREDENTIALS), listener
+            )
+            with pool.borrow_connection(listener.getsockname(), 60) as connection:
+                connections.append(connection)
+                accepted.result().close()
+                assert connection.recv(1) == b""
+    assert connections[0].fileno() == -1
+    pool.close()
+
+
 async def receive_first_message(channel):
     messages = []
 
