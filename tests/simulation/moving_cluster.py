@@ -33,7 +33,7 @@ class LauncherNode(Node):
             cluster.other_entries.get(host, ()),
             get_address(host) in host.join_addresses,
             host.disk.state.job_id if host.disk else 0,
-            cluster.config.failure_timeout,
+            cluster.config,
             random.Random(self.info.process_id),
         )
         self._is_starting = False

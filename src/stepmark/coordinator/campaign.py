@@ -13,7 +13,7 @@ from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.unrecoverable import UnrecoverableState
 from stepmark.protocol.archive import create_origin_state
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.control import LossCause
+from stepmark.protocol.control import ELECTION_MESSAGE, LossCause
 from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
@@ -91,7 +91,7 @@ class Campaign:
         elif proposer.phase is ProposerPhase.STANDBY:
             self.message = "standing by"
         if proposer.phase is not ProposerPhase.STANDBY:
-            activity = "starting a generation" if proposer.is_incumbent else "electing a leader"
+            activity = "starting a generation" if proposer.is_incumbent else ELECTION_MESSAGE
             self.message = self.describe_missing_quorum() or activity
         has_creator = any(report.may_create for report in registry.coordinators.values())
         self.unrecoverable.observe_problem(now, problem, bool(registry.job_id) or not has_creator)

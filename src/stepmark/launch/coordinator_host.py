@@ -43,7 +43,7 @@ class CoordinatorHost:
             plan.other_entries,
             config.join_index is not None,
             plan.job_id,
-            plan.job.failure_timeout,
+            plan.job,
             random.Random(),
         )
         self._lock = threading.Lock()
@@ -118,6 +118,10 @@ class CoordinatorHost:
                 self._start_task(self._read_vote)
                 for entry in self._config.coordinators:
                     self._start_task(self._resolve_entry, entry)
+            if targets and self._may_create and self._config.join_index is not None:
+                self._start_task(
+                    self._resolve_entry, self._config.coordinators[self._config.join_index]
+                )
             for target in targets:
                 self._start_task(self._query_machine, target)
             self._is_closed.wait(job.heartbeat_seconds)

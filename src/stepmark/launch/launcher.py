@@ -27,7 +27,7 @@ from stepmark.launch.serving import (
     start_repair_agent,
 )
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
-from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
+from stepmark.protocol.control import ELECTION_MESSAGE, FINAL_STATES, Command, JobStatus
 from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.run_directory import write_job_id
 from stepmark.transport.sockets import Address
@@ -136,7 +136,7 @@ class _StatusPoller:
 
 
 def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
-    """During a failover the answer comes from a coordinator that does not know the progress."""
+    """The answer may come from a standby, which does not know the progress."""
     if (
         previous is None
         or status.job_id not in (0, previous.job_id)
@@ -146,11 +146,16 @@ def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
     # A deposed leader's outcome is an earlier launch's. A standby's names its launchers.
     is_deposed = status.is_leader and not status.has_quorum
     has_outcome = status.state in FINAL_STATES and not is_deposed
-    keeps_reported_state = status.state == "waiting" or has_outcome
+    state, message = status.state, status.message
+    if message == ELECTION_MESSAGE:
+        state = "recovering"
+    elif state != "waiting" and not has_outcome:  # The leader may only be slow.
+        state = "running" if previous.state == "running" and not is_deposed else "recovering"
+        message = "the leader has not answered"
     return replace(
         previous,
-        state=status.state if keeps_reported_state else "recovering",
-        message=status.message if keeps_reported_state else "electing a leader",
+        state=state,
+        message=message,
         loss=status.loss,
         is_leader=False,
         has_quorum=False,

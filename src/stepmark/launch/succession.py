@@ -13,16 +13,18 @@ import math
 import random
 from collections.abc import Iterable, Sequence
 
+from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import JobStatus, Referral, StatusRequest
 from stepmark.quorum.record import ControlRecord
 from stepmark.transport.sockets import Address
 
 SEARCH_TIMEOUTS = 1 / 3
-"""The search for a coordinator begins after this many failure timeouts without a leader."""
-FIRST_TURN_TIMEOUTS = 2 / 3
-"""The first successor's coordinator is then ready when the voters give up on the leader."""
+"""The search begins after this many failure timeouts, and one heartbeat, without a leader."""
 TURN_TIMEOUTS = 1 / 3
-"""Between turns. It covers the start of a process, and the searches that find it."""
+"""Before each turn. It covers the start of a process, and the searches that find it.
+
+The first successor's coordinator is then ready when the voters give up on the leader.
+"""
 PEERS_PER_ROUND = 2
 """Of the successors, and again of the entries of --join."""
 
@@ -36,7 +38,7 @@ class Succession:
         other_entries: Sequence[Address],
         is_listed: bool,
         job_id: int,
-        failure_timeout: float,
+        config: JobConfig,
         rng: random.Random,
     ) -> None:
         """address is this machine's. The entries are the first hosts of --join, and the rest."""
@@ -47,7 +49,8 @@ class Succession:
         self._listed_entries = listed_entries
         self._entries = list(other_entries)
         self._groups: dict[Address, list[Address]] = {}
-        self._timeout = failure_timeout
+        self._timeout = config.failure_timeout
+        self._search_seconds = SEARCH_TIMEOUTS * self._timeout + config.heartbeat_seconds
         self._rng = rng
         self._coordinators: set[Address] = set()
         """The last leader's, and all that were reported since."""
@@ -59,7 +62,7 @@ class Succession:
         self._wait_start_time = self._needed_time = self._clock = now
 
     def is_searching(self, now: float) -> bool:
-        return now - self._leader_time > SEARCH_TIMEOUTS * self._timeout
+        return now - self._leader_time > self._search_seconds
 
     def list_coordinators(self) -> list[Address]:
         """Return the addresses that this machine's nodes should connect to."""
@@ -134,8 +137,8 @@ class Succession:
         if was_paused or is_isolated:
             self._wait_start_time = now
         elif self._turn is not None and self._peer_time > self._wait_start_time:
-            timeouts = FIRST_TURN_TIMEOUTS + self._turn * TURN_TIMEOUTS
-            self.runs_coordinator |= now - self._wait_start_time > timeouts * self._timeout
+            seconds = self._search_seconds + (1 + self._turn) * TURN_TIMEOUTS * self._timeout
+            self.runs_coordinator |= now - self._wait_start_time > seconds
         members = [member for group in self._groups.values() for member in group]
         # A successor must learn of an earlier one's coordinator before its own turn.
         count = len(self._successors) if self._address in self._successors else PEERS_PER_ROUND

@@ -16,6 +16,7 @@ JobState = Literal[
     "starting", "waiting", "recovering", "running", "finished", "stopped", "failed", "interrupted"
 ]
 FINAL_STATES = ("finished", "stopped", "failed")
+ELECTION_MESSAGE = "electing a leader"
 
 
 class CoordinatorReport(Struct, frozen=True, tag=True):

@@ -9,6 +9,13 @@ def test_standby_does_not_reset_the_progress_line():
     standby = JobStatus(state="starting", message="standing by")
     assert format_status_line(retain_progress(None, standby)) == "starting: standing by"
     assert format_status_line(retain_progress(RUNNING, standby)) == (
+        "running: step 45, committed 40, generation 2; the leader has not answered"
+    )
+
+
+def test_only_a_candidate_shows_an_election():
+    candidate = JobStatus(state="starting", message="electing a leader")
+    assert format_status_line(retain_progress(RUNNING, candidate)) == (
         "recovering: step 45, committed 40, generation 2; electing a leader"
     )
 

@@ -3,6 +3,7 @@
 import random
 
 from stepmark.launch.succession import Succession
+from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import JobStatus, Referral, StatusRequest
 
 OWN, LISTED, OTHER, LEADER = (("own", 1), ("listed", 1), ("other", 1), ("leader", 1))
@@ -10,7 +11,8 @@ TIMEOUT = 6.0
 
 
 def create_succession(job_id):
-    return Succession(0.0, OWN, [LISTED], [OTHER], False, job_id, TIMEOUT, random.Random(0))
+    config = JobConfig(failure_timeout=TIMEOUT)
+    return Succession(0.0, OWN, [LISTED], [OTHER], False, job_id, config, random.Random(0))
 
 
 def create_status(job_id, *appointed):
