@@ -10,6 +10,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [control-record.md](control-record.md) | Elections, old disks, relaying the record, output segments |
 | [coordinator-structure.md](coordinator-structure.md) | One owner for each field of the coordinator and the record |
 | [coordinator-load.md](coordinator-load.md) | The CPU time of coordinators; patches of the record |
+| [moving-coordinators.md](moving-coordinators.md) | Appointing coordinators, replacing all of them at once, and finding them |
 | [machine-relay.md](machine-relay.md) | One connection for each machine; muted standbys |
 | [whole-restart.md](whole-restart.md) | Restarting without a minority of the disks |
 | [voters.md](voters.md) | Which nodes vote; the simulator's seeds with uneven domains and copied disks |

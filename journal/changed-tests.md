@@ -481,3 +481,11 @@ The relay changes the order of the simulator's random draws, and so the timing o
   after which the launchers have exited. Seed 71,000,013 reached that case, and destroyed five of ten disks of a job that had ended.
 - Three in five notice seeds now run with extra agents, which changes their schedules. The stub of a rank group in `move_replay.py` has no extra agent.
 - No multi-process test needed `--no-pack-ranks`: those that expect a wait for a spare use `stepmark run`, which starts no extra agent.
+
+## Moving coordinators
+
+- `test_job_resumes_without_the_disks_of_the_signalled_machines` passes `--no-pack-ranks`. The loss of both coordinators no longer stops the job, so the
+  lack of agents does. Its assertions are unchanged.
+- `test_standby_does_not_reset_the_progress_line` expects `the leader has not answered` for a standby's reply. A new test expects the old line for a candidate's.
+- `test_status_names_recorded_variables_during_an_election` waits for `starting a generation`, the new message of the same phase.
+- The simulated operator passes `--accept-bare-majority` also while a node that never was a member has an old image. It used to wait for ever in that case (seed 97,000,026).

@@ -482,10 +482,15 @@ class RandomFaults:
     def _needs_bare_majority(self) -> bool:
         cluster = self._cluster
         return (
-            not self.has_old_image()
+            not self._has_old_member()
             and keeps_quorum(cluster, None, False)
             and not keeps_quorum(cluster, None, True)
         )
+
+    def _has_old_member(self) -> bool:
+        """The old image of a node that no record names as a member can hide no commit."""
+        node_id = self._rolled_back and self._rolled_back.disk.state.node_id
+        return any(node_id in r.get_members() for r in self._cluster.checker.synced.values())
 
     def _describe_missing_evidence(self) -> str:
         cluster = self._cluster

@@ -38,6 +38,8 @@ class ReplacementFaults:
         cluster.loop.schedule(rng.uniform(1, 10), None, self._replace_next_machine)
         for _ in range(rng.randint(1, 3)):
             cluster.loop.schedule(rng.uniform(1, FAULT_SECONDS), None, self._lose_coordinators)
+        if rng.random() < 0.3:
+            cluster.loop.schedule(rng.uniform(1, FAULT_SECONDS), None, self._move_machines)
 
     def _replace_next_machine(self) -> None:
         cluster = self._cluster
@@ -65,6 +67,11 @@ class ReplacementFaults:
                 cluster.replace_machine(host)
             else:
                 cluster.loop.schedule(10 * FAILURE_TIMEOUT, None, cluster.start, host)
+
+    def _move_machines(self) -> None:
+        if self._cluster.checker.newest:
+            self._cluster.log_event("faults", "machines_moved")
+            self._cluster.move_machines()
 
     def _count_affordable_losses(self) -> int:
         cluster, count = self._cluster, self._cluster.settings.storage_nodes

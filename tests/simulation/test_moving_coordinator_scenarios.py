@@ -6,6 +6,7 @@ import pytest
 
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.control import Command
+from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT, Settings
 from tests.simulation.domain_faults import assign_domains
 from tests.simulation.moving_cluster import GROUP_NAME, MovingCluster, get_address
@@ -200,6 +201,32 @@ def test_announcements_keep_empty_first_hosts_from_creating_a_second_job(is_anno
 
         cluster.run_until(lambda: list_job_ids() - {job_id} or hosts[0].disk.state.job_id)
     assert (list_job_ids() <= {job_id}) == is_announced
+
+
+@pytest.mark.parametrize(
+    "has_group_name",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=Violation))],
+)
+def test_machine_returns_after_all_others_were_replaced(has_group_name):
+    cluster = start_cluster(4)
+    (absent,) = cluster.add_hosts([("storage",)])
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.destroy_host(absent)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    replace_all_hosts(cluster)
+    cluster.hosts.append(absent)
+    with patch.object(cluster, "_draw_other_entries", lambda: [GROUP_NAME] * has_group_name):
+        cluster.start(absent)
+    cluster.run_until(lambda: absent.find_acceptor().machine.acceptor.confirmed, LONG_WAIT_SECONDS)
+
+
+def test_machines_without_a_vote_find_the_successor():
+    cluster = MovingCluster(Settings(storage_nodes=5, coordinators=2, step_count=100))
+    cluster.run_until_step(4)
+    for host in cluster.list_coordinator_hosts():
+        cluster.destroy_host(host)
+    cluster.run_to_end()
+    assert cluster.list_events("succession")
 
 
 def test_dns_name_creates_no_job():

@@ -15,8 +15,9 @@ def machines(tmp_path):
 
 
 def test_job_resumes_without_the_disks_of_the_signalled_machines(machines, expected_output):
-    """The first two machines have both coordinators, so the job stops."""
+    """The first two machines have both coordinators. Too few agents remain, so the job stops."""
     options = ("--storage-nodes", 4, "--coordinators", 2, "--checkpoint-steps", 5)
+    options += ("--no-pack-ranks",)
     machines.hold_at("step-6")
     machines.set_flag("expects-stop")
     machines.start(range(4), "--create", *options)
