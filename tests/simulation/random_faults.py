@@ -15,6 +15,7 @@ from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.disk_faults import DiskFaults
 from tests.simulation.domain_faults import DOMAIN_SIZES, DomainFaults
 from tests.simulation.event_loop import Disk, Host
+from tests.simulation.fleet_faults import FleetFaults, draw_fleet_without_spares
 from tests.simulation.late_damage import LateDamage
 from tests.simulation.loss_faults import LossFaults, draw_fleet
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
@@ -57,6 +58,8 @@ MANIFEST_SEEDS = range(47_000_000, 48_000_000)
 """These seeds also withhold and damage manifest files. The odd ones have uneven domains."""
 PACKING_SEEDS = range(73_000_000, 74_000_000)
 """With these seeds, most machines start an extra agent when the job has no spare."""
+FLEET_SEEDS = range(79_000_000, 80_000_000)
+"""With these seeds, a fleet without spares shrinks by losses and notices, and grows again."""
 REPLACEMENT_SEEDS = range(97_000_000, 98_000_000)
 """With these seeds, coordinators move: all are lost at once, and every machine is replaced."""
 RESIZE_SEEDS = range(53_000_000, 54_000_000)
@@ -161,6 +164,10 @@ def create_faulty_cluster(seed: int) -> Cluster:
         NoticeFaults(cluster, rng)
         if rng.random() < 0.6:
             add_random_packing(cluster, rng)
+        return cluster
+    if seed in FLEET_SEEDS:
+        cluster = MovingCluster(draw_fleet_without_spares(settings, rng), seed)
+        FleetFaults(cluster, rng, RandomFaults(cluster, rng).can_lose_disk)
         return cluster
     if seed in REPLACEMENT_SEEDS:
         cluster = MovingCluster(draw_replacement_settings(settings, rng), seed)

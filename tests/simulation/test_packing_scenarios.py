@@ -5,8 +5,10 @@ import pytest
 from stepmark.coordinator.scheduling.packing import LAUNCH_JOIN_TIMEOUTS
 from stepmark.protocol.control import Command
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings, StepError
+from tests.simulation.fleet_faults import FLEET_FAULT_KINDS
 from tests.simulation.notice_faults import send_notice
 from tests.simulation.packing_model import RANK_BYTES, PackingModel
+from tests.simulation.random_faults import FLEET_SEEDS
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     find_agent,
@@ -14,6 +16,7 @@ from tests.simulation.scenario_steps import (
     start_cluster,
     stop_and_shut_down,
 )
+from tests.simulation.sweep import run_seed
 from tests.simulation.violations import Violation
 
 
@@ -190,6 +193,12 @@ def test_sigterm_to_all_machines_starts_no_agent():
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert cluster.checker.newest.outcome.state == "stopped"
     assert not cluster.list_events("extra_agent")
+
+
+def test_fleet_without_spares_keeps_every_promise_under_random_faults():
+    results = [run_seed(seed) for seed in FLEET_SEEDS[:8]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    assert set(FLEET_FAULT_KINDS) <= {event.name for result in results for event in result.events}
 
 
 @pytest.mark.xfail(strict=True, raises=Violation, reason="the ranks' memory is not known yet")
