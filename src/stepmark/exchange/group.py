@@ -9,7 +9,13 @@ import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.exchange.algorithms import Collective, ScratchBuffer
-from stepmark.exchange.arrays import allocate_elements, flatten_array, restore_value
+from stepmark.exchange.arrays import (
+    Array,
+    ArrayType,
+    allocate_elements,
+    flatten_array,
+    restore_value,
+)
 from stepmark.exchange.connector import Connector
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.link import CollectiveCall, Link
@@ -105,7 +111,7 @@ class ExchangeGroup:
             "all_reduce", step, control, dtype=array_type.get_dtype_name(), shape=array.shape
         ) as collective:
             result = allocate_elements(array_type)
-            collective.sum_elements(array_type, source, result, self._scratch)
+            self._sum_elements(collective, array_type, source, result)
         return restore_value(array_type, result), collective.control
 
     def all_gather(self, value: Any, step: int, control: int) -> tuple[list[Any], int]:
@@ -150,6 +156,11 @@ class ExchangeGroup:
         with self._run_collective("barrier", step, control) as collective:
             collective.compare_calls()
         return collective.control
+
+    def _sum_elements(
+        self, collective: Collective, array_type: ArrayType, source: Array, result: Array
+    ) -> None:
+        collective.sum_elements(array_type, source, result, self._scratch)
 
     def _connect_peers(self, peer_ranks: list[int]) -> None:
         assert self._links is not None

@@ -46,9 +46,7 @@ class ShareGroup(ExchangeGroup):
         arguments = {"dtype": array_type.get_dtype_name(), "shape": array_type.shape}
         with self._run_collective("all_reduce", step, 0, **arguments) as collective:
             if not self.is_small(elements.nbytes) and self._try_connect_all(collective):
-                for chunks in _iterate_chunks(np.array_split(elements, self.world_size)):
-                    self._sum_chunks(collective.call, array_type, chunks, chunks[self.rank])
-                    self._gather_chunks(collective.call, chunks)
+                self._sum_directly(collective.call, array_type, elements, elements)
                 return
             for [chunk] in _iterate_chunks([elements], MAX_PASS_BYTES):
                 collective.sum_elements(array_type, chunk, chunk, self._scratch)
@@ -109,6 +107,26 @@ class ShareGroup(ExchangeGroup):
     def is_small(self, size_bytes: int) -> bool:
         """Whether the hypercube's few messages cost less than one for each peer."""
         return self.world_size == 1 or size_bytes <= ROUND_COST_BYTES
+
+    def _sum_elements(
+        self, collective: Collective, array_type: ArrayType, source: Array, result: Array
+    ) -> None:
+        """Only shares of several chunks repay the connections that a direct sum needs."""
+        if source.nbytes > self.world_size * CHUNK_BYTES and self._try_connect_all(collective):
+            collective.compare_calls()  # The direct transfers carry no controls.
+            self._sum_directly(collective.call, array_type, source, result)
+        else:
+            super()._sum_elements(collective, array_type, source, result)
+
+    def _sum_directly(
+        self, call: CollectiveCall, array_type: ArrayType, source: Array, result: Array
+    ) -> None:
+        sources, results = (
+            _iterate_chunks(np.array_split(array, self.world_size)) for array in (source, result)
+        )
+        for terms, sums in zip(sources, results, strict=True):
+            self._sum_chunks(call, array_type, terms, sums[self.rank])
+            self._gather_chunks(call, sums)
 
     def _try_connect_all(self, collective: Collective) -> bool:
         """Connect every pair of ranks on first use, or return False if the group is too large."""

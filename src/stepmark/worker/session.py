@@ -19,6 +19,7 @@ from stepmark.exchange.addresses import AddressResolver
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
+from stepmark.exchange.shares import ShareGroup
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.config import NodeConfig
@@ -88,7 +89,7 @@ class Session:
         self.resolver = AddressResolver(
             self.listener, assignment.rank, assignment.world_size, assignment.peer_addresses
         )
-        self._group = ExchangeGroup(
+        self._group = ShareGroup(
             self.listener,
             assignment.rank,
             assignment.world_size,

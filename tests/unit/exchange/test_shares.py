@@ -6,6 +6,7 @@ import pytest
 from stepmark.errors import UsageError
 from stepmark.exchange import shares
 from stepmark.exchange.arrays import view_as_array
+from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.shares import ShareGroup
 from tests.unit.exchange.harness import TIMEOUT_SECONDS, LocalRanks
 
@@ -52,6 +53,22 @@ def test_sums_have_the_bits_of_all_reduce(world_size, select_schedule):
 
     with LocalRanks(world_size) as ranks:
         ranks.connect_all(group_class=ShareGroup).run_all(compare_sums)
+
+
+@pytest.mark.parametrize("world_size", WORLD_SIZES)
+def test_direct_all_reduce_has_the_bits_and_controls_of_the_hypercube(world_size):
+    terms = generate_terms(world_size, 2003, "f4")
+    terms.flags.writeable = False
+    results = set()
+
+    def add_result(group):
+        total, control = group.all_reduce(terms[group.rank], 0, 1 << group.rank)
+        results.add((total.tobytes(), control))
+
+    for group_class in (ExchangeGroup, ShareGroup):
+        with LocalRanks(world_size) as ranks:
+            ranks.connect_all(group_class=group_class).run_all(add_result)
+    assert [control for _, control in results] == [(1 << world_size) - 1]
 
 
 @pytest.mark.parametrize("world_size", WORLD_SIZES[1:])
