@@ -93,6 +93,24 @@ scalars. Then the arrays of each dtype are concatenated and summed, so the round
 Measured as above, on 8 ranks with 200 leaves: 1 MB takes 12, 12, 12 / 11 ms, against 129, 130, 140 / 89-93 ms in separate
 calls. 100 MB gains nothing: 388, 433, 730 / 349-406 ms, against 387, 394, 443 / 333-355 ms.
 
-## Not done
+## One large array (measured)
 
-`worker.all_reduce` of one large array is unchanged. With 100 MB on 8 ranks, 0.4.0 takes about twice as long as Gloo.
+`worker.all_reduce` passed over whole halves of its array, which left the cache between the checksum, the copy and the addition. Above
+1 MiB for each rank it now uses the chunks of the direct schedule, with the same bits. The target was Gloo's time.
+
+100 MB on 8 ranks, on the loopback of an idle 32-core AMD EPYC VM. Each cell has three alternating runs, as medians of 11 calls in ms.
+
+| | Before | Now |
+|---|---|---|
+| Gloo, which does not encrypt | 155, 153, 150 | 149, 149, 149 |
+| `worker.all_reduce` under `stepmark run` | 274, 322, 246 | **204, 197, 197** |
+| The PyTorch backend under `stepmark run`, unchanged | 188, 192, 210 | 204, 189, 226 |
+| `worker.all_reduce` under `stepmark node`, on another VM | 495, 448, 512 | 481, 411, 466 |
+| The same with `--trusted-network` | 329, 367, 365 | 257, 297, 335 |
+
+**The target is missed by a third without encryption, and by a factor of three with it.** Each rank sends and receives 175 MB.
+AES-GCM over those 350 MB costs 50 ms on a Xeon with VAES, and about 170 ms here. I expected the checksums to matter, but they cost
+10 ms on that Xeon, and the result's page faults 15 ms. Gloo sums in place, and receives on a second thread.
+
+A second thread is not built. Both threads would write `waiting_for`, which names the rank that hangs, and on the two-core machines
+that the project targets it would take the uploads' core. Their network carries 175 MB in 700 ms, which hides all of these costs.
