@@ -63,7 +63,7 @@ def train(worker: stepmark.Worker) -> None:
     dataset = stepmark.GeneratedDataset(generate_sequences, record_count=10**7, shard_count=100)
     loader = stepmark.Loader(dataset, global_batch_size=24, seed=7, max_steps=step_count)
 
-    for batch in worker.steps(state, loader):
+    for batch in worker.steps(state, loader, replicated_keys=list(state)):
         tokens = torch.tensor(batch.records)
         logits = model(tokens[:, :-1])
         loss = nn.functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())

@@ -8,7 +8,8 @@ def train(worker: stepmark.Worker) -> None:
     dataset = stepmark.JsonlDataset("data/*.jsonl")
     loader = stepmark.Loader(dataset, global_batch_size=240, seed=7, epochs=50)
 
-    for batch in worker.steps(state, loader):  # restores `state` before the first batch
+    # restores `state` before the first batch
+    for batch in worker.steps(state, loader, replicated_keys=["weights"]):
         features = np.array([record["x"] for record in batch.records]).reshape(-1, 16)
         labels = np.array([record["y"] for record in batch.records])
         errors = 1 / (1 + np.exp(-features @ state["weights"])) - labels

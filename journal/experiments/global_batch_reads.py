@@ -2,7 +2,7 @@
 
 python global_batch_reads.py DIRECTORY [CASE...]
 
-It writes about 5 GB to DIRECTORY. Each run reads one epoch of one rank, or of each rank in turn if
+It writes about 3 GB to DIRECTORY. Each run reads one epoch of one rank, or of each rank in turn if
 there are at most 4, from the page cache. The two loaders alternate three times.
 """
 
@@ -71,6 +71,11 @@ def create_mix():
     return stepmark.MixedDataset(datasets, [3, 2, 1])
 
 
+class Wrapper(stepmark.JsonlDataset):
+    def read_records(self, ids):
+        return super().read_records(ids)
+
+
 def tokenize(record):
     return list(record["text"].encode())
 
@@ -85,7 +90,14 @@ CASES = {
     "bin-64": lambda: stepmark.BinaryDataset(obtain_files("bin"), 64),
     "generated": lambda: stepmark.GeneratedDataset(np.sqrt, record_count=4 * 10**6),
     "mix": create_mix,
-    "packed": lambda: stepmark.PackedDataset(CASES["jsonl"](), 2048, tokenize, pad_token=0),
+    "wrapper": lambda: Wrapper(obtain_files("jsonl")),
+    "wrapper.gz": lambda: Wrapper(obtain_files("jsonl.gz")),
+    "packed": lambda: stepmark.PackedDataset(
+        stepmark.JsonlDataset(obtain_files("jsonl").with_name("[25].jsonl")),
+        2048,
+        tokenize,
+        pad_token=0,
+    ),
 }
 
 

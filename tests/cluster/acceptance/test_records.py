@@ -33,8 +33,20 @@ def test_archive_tells_where_each_record_went(cluster, tmp_path):
         "no record was skipped or repeated in steps 0 to 11\n"
     )
 
-    changes = {"allow_change": ["seed", "order"]}
-    cluster.run(*job, environment={"SEED": "1", "STEPS": "20"}, **options, **changes)
+    options |= {"workers": 2, "allow_change": "workers"}
+    cluster.run(*job, environment={"SEED": "0", "STEPS": "15"}, **options)
+    assert (
+        read_command_output("audit", "--all-ranks", "--archive", archive)
+        .decode()
+        .endswith(
+            "steps 12 to 14: 2 workers, batches of 12, 36 records\n"
+            "dataset 0: 1 complete epoch, and 72 of 103 records of the next\n"
+            "no record was skipped or repeated in steps 0 to 14\n"
+        )
+    )
+
+    options["allow_change"] = ["seed", "order"]
+    cluster.run(*job, environment={"SEED": "1", "STEPS": "20"}, **options)
     rows = sorted(map(json.loads, cluster.read_output().splitlines()), key=lambda row: row["step"])
     for directory in (data, cluster.run_dir):
         shutil.rmtree(directory)
@@ -49,7 +61,7 @@ def test_archive_tells_where_each_record_went(cluster, tmp_path):
     assert table.splitlines() == ["\t".join(map(str, row)) for row in (rows[0], *expected)]
     result = run_command("audit", "--archive", archive, check=False)
     assert result.returncode == 1
-    assert b"step 12: epoch 1 started again in another order, so the 36 records" in result.stdout
+    assert b"step 15: epoch 1 started again in another order, so the 72 records" in result.stdout
     assert b"not known: only the cursor of rank 0" in result.stdout
     with pytest.raises(UsageError, match="step 20 is not committed"):
         read_rows("--archive", archive, "--step", 20)

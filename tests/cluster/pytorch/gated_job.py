@@ -51,8 +51,8 @@ def train(worker):
         print(os.getpid(), file=pids)
     steps = worker.steps
 
-    def start_gated_steps(state, loader, process_local=()):
-        batches = steps(state, loader, process_local=[*process_local, "generator"])
+    def start_gated_steps(state, loader, process_local=(), **options):
+        batches = steps(state, loader, process_local=[*process_local, "generator"], **options)
         return iterate_with_gates(worker, batches)
 
     worker.steps = start_gated_steps

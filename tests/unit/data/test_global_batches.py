@@ -20,6 +20,7 @@ from stepmark.data import (
     PackedDataset,
 )
 from stepmark.data.batch_size import choose_stream_count
+from stepmark.data.global_batches import shared_reads
 from stepmark.data.index import indexing
 from stepmark.data.order import lanes
 from stepmark.data.resizing import check_resizable, list_cursor_ranks, merge_cursors
@@ -352,6 +353,19 @@ def test_ranks_together_read_little_more_than_the_dataset(tmp_path, monkeypatch)
         with record_read_sizes() as sizes:
             list(map(read_batches, loaders))
         assert 5 * 2**18 <= sum(sizes) <= 5 * 2**18 * 1.02
+
+
+@pytest.mark.parametrize("shuffle_blocks", [4, 4 * 64])
+def test_ranks_that_outnumber_the_blocks_get_a_warning(
+    tmp_path, monkeypatch, caplog, shuffle_blocks
+):
+    monkeypatch.setattr(shared_reads, "_MIN_DATASET_BYTES", 0)
+    [dataset] = write_binary_files(tmp_path, 1, 2**17)
+    dataset.get_shard_sizes()
+    loader = Loader(dataset, global_batch_size=64, shuffle_blocks=shuffle_blocks)
+    loader.open(replace(create_context(tmp_path, 0, 64), is_local=True))
+    read_batches(loader)
+    assert ("about 16 of them read each block" in caplog.text) == (shuffle_blocks == 4)
 
 
 def measure_peak_bytes(loader, directory):

@@ -12,6 +12,7 @@ import numpy as np
 from stepmark.data.global_batches.packing import PackedStreams
 from stepmark.data.global_batches.plan_reader import PlanReader
 from stepmark.data.global_batches.plans import DatasetPlanner, MixPlanner, Planner
+from stepmark.data.global_batches.shared_reads import warn_of_shared_reads
 from stepmark.data.global_batches.windows import divide_epoch
 from stepmark.data.layout import IntArray, divide_up
 from stepmark.data.order.mixing import EpochTracker, MixedSource
@@ -24,6 +25,7 @@ _PLAN_RECORDS = 2**15
 _PLAN_GROWTH = 8
 _READ_RECORDS = 1024
 _READ_BYTES = 2**20
+_ARRAY_READ_BYTES = 2**17  # An array that is read ahead is copied once more.
 _PART_RECORDS = 64
 _MAX_READ_BYTES = 16 * 2**20
 
@@ -33,6 +35,8 @@ def create_global_stream(
 ) -> RecordStream:
     """Like RecordSource.create_stream, for ReadSettings.fixed_stream_count."""
     settings = source.list_epoch_sources()[0].settings
+    if settings.context.rank == 0:
+        warn_of_shared_reads(source.list_epoch_sources())
     if isinstance(source, PackedSource):
         offsets = [start.offset] * len(settings.streams)
         return PackedStreams(source, start, offsets, cursor, cancelled)
@@ -171,7 +175,9 @@ def _choose_read_records(sources: list[EpochSource]) -> int:
     record_bytes = sum(source.settings.share * source.layout.record_bytes for source in sources)
     world_size = sources[0].settings.context.world_size
     part_count = sum(divide_up(source.lane_count or 1, world_size) for source in sources)
-    count = max(min(_READ_RECORDS, _READ_BYTES / record_bytes), _PART_RECORDS * (part_count - 1))
+    has_lists = any(source.layout.read_ahead_records for source in sources)
+    read_bytes = _READ_BYTES if has_lists else _ARRAY_READ_BYTES
+    count = max(min(_READ_RECORDS, read_bytes / record_bytes), _PART_RECORDS * (part_count - 1))
     return int(min(count, _MAX_READ_BYTES / record_bytes))
 
 

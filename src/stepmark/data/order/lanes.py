@@ -32,7 +32,9 @@ def choose_global_blocks(layout: DatasetLayout, share: float) -> int:
     block_bytes = max(layout.block_bytes, 1)
     block_records = int(np.diff(layout.block_starts).max(initial=1))
     count = min(_MAX_BLOCKS, _MAX_BYTES // block_bytes, _MAX_RECORDS // block_records)
-    if layout.create_loader:  # Otherwise the blocks must fit in the cache of a wrapped dataset.
+    if layout.create_loader is None and layout.block_bytes:
+        count = layout.choose_window_blocks()  # A wrapped dataset has a cost per block and batch.
+    elif layout.create_loader:
         few_blocks = min(_FEW_BLOCKS, _FEW_BLOCKS_BYTES // block_bytes)
         count = max(count, few_blocks, layout.block_count // _DATASET_FRACTION)
     return max(1, round(max(count, MIN_WINDOW_BLOCKS) * round(share, 12)))
