@@ -58,6 +58,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [parquet.md](parquet.md) | Reading Parquet in shuffled order |
 | [corpora.md](corpora.md) | Compressed shards, mixing and packing |
 | [mix-order.md](mix-order.md) | Independent orders and exact weights in a mix |
+| [global-batches.md](global-batches.md) | The same batches with any number of workers, and where each record went |
 | [changed-input.md](changed-input.md) | Resuming with changed input |
 | [never-guess-input-and-worker.md](never-guess-input-and-worker.md) | Limits and fallbacks of the input, the worker and `check` |
 | [pytorch.md](pytorch.md) | DistributedDataParallel with exact sums |

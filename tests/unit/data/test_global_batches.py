@@ -396,6 +396,21 @@ def test_memory_has_one_limit_for_all_streams_and_datasets(tmp_path, monkeypatch
     assert peak_bytes < 3 * 2**23 < full_bytes / 2
 
 
+class WrappedRecords(BinaryDataset):
+    def read_records(self, ids):
+        return super().read_records(ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="wrapper_caches_exceed_memory_limit")
+def test_memory_limit_covers_wrapped_datasets(tmp_path, monkeypatch):
+    monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 2**18)
+    write_binary_files(tmp_path, 40, 2**20)
+    datasets = [WrappedRecords(path, 256) for path in sorted(tmp_path.glob("*.bin"))]
+    options = {"global_batch_size": 1024, "max_window_bytes": 2**22, "max_steps": 5}
+    loader = Loader(MixedDataset(datasets, [1] * 40), **options)
+    assert measure_peak_bytes(loader, tmp_path)[0] < 3 * 2**22
+
+
 def test_limited_windows_of_a_mix_with_batch_size_have_the_same_records(tmp_path):
     create_mix = create_mix_case(tmp_path, 4)[0]
 

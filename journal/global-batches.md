@@ -1,0 +1,116 @@
+# The same batches with any number of workers
+
+## The problem
+
+With `batch_size`, each rank reads its own range of the epoch's order. A job with 3 workers that followed one with 4 skipped 240 of 960
+records and repeated 240. A resize needs an order without the worker count W in it, at the same speed and in bounded memory.
+
+Those three conflict. If W ranks read distinct blocks, a step has records from at least W blocks, and one worker must hold all of them to give
+the same step. So an order with G blocks in use costs one worker G blocks of memory, and W > G workers read each block W / G times.
+No choice avoids both, unless ranks send each other records.
+
+## Options for the order
+
+| Option | Result |
+|---|---|
+| Each stream is a rank of today's loader | Not built. One worker with 256 streams holds 256 windows of 16 MiB, and makes 256 calls per batch (computed). |
+| Step t is a slice of one global permutation | Not built. Every rank decodes every block. |
+| Ranks decode whole blocks and exchange records | Not built. It needs collectives in the prefetch thread. |
+| The default depends on the first launch's W | Rejected. Two new jobs with different W would have different batches. |
+| Sort each batch by dataset, so that a rank reads few datasets of a mix | Rejected. A rank's batch is not mixed, and packing would distort the weights. |
+| One global window, cut into a consecutive piece for each stream | Chosen for ordinary blocks. A rank reads G / W blocks and one edge block, with one call per batch. |
+| The same in each of several *lanes* | Chosen for large blocks, where the edge block is 25% at 4 ranks (computed), and for compressed files, which all ranks of a lane decompress. |
+
+[input-order.md](../docs/internals/input-order.md) defines the result. Only a packed stream has a cursor of its own, so a resize slices a list.
+A stream's share is `floor((s + 1) N / S) - floor(s N / S)`. With the remainder given to the first streams, the last batch of an epoch would
+have left the later ranks empty.
+
+The default `stream_count` is the least common multiple of the batch size's divisors up to 1,024. Streams cost little, because the order is computed
+for all of a rank's streams and up to 32,768 records at once. Packing is the exception: each stream has its own buffer and its own last sequence.
+
+## Speed
+
+Measured with `experiments/global_batch_reads.py`: CPU time per record with a global batch of 256, divided by that with `batch_size`. It is the
+ratio of the medians of three alternating runs, from the page cache, on a 32-core machine with a load of 50 to 130. Runs of one case differ by up to 25%.
+The files are ten skewed shards of 384 MB in all, one of them empty.
+
+| Input | 1 rank | 4 ranks | 32 ranks |
+|---|---|---|---|
+| JSONL, 0.8 KB | 1.01 | 1.03 | 0.90 |
+| A mix of three | 1.12 | 0.80 | 0.42 |
+| Parquet, row groups of 0.8 MB | 1.19 | 1.02 | 0.82 |
+| Parquet, row groups of 32 MB | 1.28 | 0.99 | 0.91 |
+| Binary, 4 KiB | 1.37 | 1.16 | 0.86 |
+| Binary, 64 bytes | 1.16 | 0.78 | 0.65 |
+| Tar, 20 KB | 1.00 | 1.10 | 1.40 |
+| JSONL with gzip | 1.28 | 1.12 | 1.51 |
+| Generated | 1.08 | 1.02 | 1.12 |
+| Packed, with a tokenizer that only lists the bytes | 1.23 | 1.20 | 1.12 |
+| A wrapper of JSONL | 1.00 | 0.75 | 0.95 |
+| A wrapper of JSONL with gzip | 0.99 | 1.30 | 2.35 |
+
+The target was 1.10 everywhere, and 16 of these 36 cases miss it:
+
+- One rank holds a window two or four times as large. Its buffers exceed what `malloc` reuses, and probably the cache. In Parquet, the joins of bytes took 0.32 s instead of 0.11 s.
+- A compressed lane starts in the middle of a file, and there are only ten files for 8 lanes. Ranks beyond the lanes decompress the same bytes. A wrapper has one lane.
+- A rank of 32 reads an edge block for every 7 of its own, and decoding a tar block is expensive.
+- At 512 ranks and G = 256, ranks read about three times the dataset's bytes (computed). A dataset of 2^19 blocks has G = 512, and large blocks then get a lane for each rank.
+
+Changes, each measured alone:
+
+| Change | Before | After |
+|---|---|---|
+| G of 256 and 64 MiB instead of 512 and 128 MiB; binary, 4 KiB, 4 ranks | 1.46 | 1.33 |
+| Arrays are read ahead by 128 KiB instead of 1 MiB, which saves a copy; the same case | 1.33 | 1.16 |
+| A wrapper gets 64 blocks, since its inner dataset has a cost per block and batch; 1 rank | 1.73 | 1.00 |
+| The same, with gzip and 32 ranks | 1.92 | 2.35 |
+
+## Memory
+
+A mix of 100 files of 32 MiB held a window of 16 MiB for each. Peak resident size over one epoch, measured once:
+
+| Loader | Peak | CPU time |
+|---|---|---|
+| `batch_size`, before | 1,658 MiB | 17.6 s |
+| `batch_size`, with 256 MiB shared between the windows | 309 MiB | 15.2 s |
+| `global_batch_size` | 220 MiB | 16.9 s |
+| The same with `max_window_bytes` of 32 MiB | 164 MiB | 35.7 s |
+
+Smaller windows change the order, so they are version 4 of the input rules. They cannot go below one block, and 100 row groups of 32 MiB are still 3.2 GiB.
+So a window that does not fit keeps only each stream's next records, and reads its blocks again. An LRU cache would miss on every batch, because
+a batch touches all windows in turn. Spilling to disk would read each block once, but adds a disk that can fill up, and was not built.
+A stored job's mix gets no default limit, since its windows of 64 blocks would be read about 13 times (computed).
+
+## The start of a large mix
+
+`find_end` bisected once for each dataset, and each probe walked that dataset's chain of up to 444 accumulators. Now the mix's end is one bisection, whose
+probe counts all datasets in one walk. The datasets' own epochs are found by interpolation, all in the same arrays. CPU time until the first batch of 444 datasets:
+
+| Loader | Before | After |
+|---|---|---|
+| `batch_size`, 1 or 8 ranks | 63 to 75 s on this loaded machine | 0.8 to 1.1 s, with the same ids |
+| `batch_size`, 512 ranks | Not measured | 1.2 s |
+| 256 streams | | 0.9 s |
+| 1,024 streams | | 1.8 to 2.0 s |
+
+The first version planned 32,768 records at once whatever the windows, and took 5.7 s at 512 ranks, where that is 16,000 windows. A plan now covers about one window.
+
+## Where each record went
+
+`records` and `audit` need the blocks' sizes, which only a disposable index had.
+
+| Option | Result |
+|---|---|
+| Log the ids of each step | Rejected: 72 GB for 9e9 records |
+| Open the dataset again | Rejected: it needs the files, the job's code, and a scan of a version that may be gone |
+| A new file beside the manifests | Not built: rollbacks, archives and repairs would each have to handle it |
+| In rank 0's cursor | Chosen: 0.2 MB for 9e9 generated records, and it follows every rollback and archive |
+
+The sizes of JSONL blocks vary more, so 2^19 of them may take about 1 MB (projected). The cursor gets an entry only when a launch changes the input or W.
+A recovery adds none, and `audit` notices a wrong one because the position no longer follows from the step.
+A packed document's step depends on every earlier token of its stream, so only the retained checkpoints bound it.
+
+## What failed
+
+Twelve ranks in threads raised `SystemError: AST constructor recursion depth mismatch` in Python 3.11.7, because each window of an array dataset parsed its
+record type with `ast.literal_eval`. The result is now cached.
