@@ -11,6 +11,7 @@ import pytest
 from stepmark.quorum.messages import WriteRecord
 from tests.simulation.cluster import Settings
 from tests.simulation.moving_cluster import MovingCluster
+from tests.simulation.notice_faults import NOTICE_SECONDS, send_notice
 from tests.simulation.packing_model import PackingModel
 from tests.simulation.tolerance import get_promised_loss_count
 
@@ -78,6 +79,34 @@ def run_losses(machine_count, seed):
 )
 def test_job_finishes_without_spares_or_an_operator(machine_count, seed):
     assert run_losses(machine_count, seed)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_notice_to_5_of_12_machines_repeats_at_most_one_step(seed):
+    """The even seeds signal all coordinators. The set-up is longer than the notice."""
+    rng = random.Random(seed)
+    settings = Settings(
+        workers=12,
+        storage_nodes=12,
+        coordinators=3,
+        colocated=True,
+        step_count=24,
+        setup_seconds=NOTICE_SECONDS + 5,
+        options={"checkpoint_steps": 8},
+    )
+    cluster = MovingCluster(settings, seed)
+    PackingModel(cluster)
+    cluster.run_until_step(8)
+    cluster.run_for(rng.uniform(0, 2))
+    hosts = [] if seed % 2 else cluster.list_coordinator_hosts()
+    hosts += rng.sample([host for host in cluster.hosts if host not in hosts], 5 - len(hosts))
+    reached_step = cluster.find_leader().machine.leader.group.step
+    for host in hosts:
+        cluster.loop.schedule(rng.uniform(0, 0.3), None, send_notice, cluster, host)
+    cluster.run_to_end()
+    assert [event["has_exited"] for event in cluster.list_events("reclaimed")] == [True] * 5
+    assert not cluster.list_events("failure")
+    assert [event["step"] >= reached_step for event in cluster.list_events("running")[1:]] == [True]
 
 
 if __name__ == "__main__":

@@ -112,6 +112,17 @@ def test_resume_on_fewer_machines_packs_once_no_more_machines_join():
     assert len(cluster.list_events("extra_agent")) == 2
 
 
+def test_changed_program_is_not_packed_by_the_peaks_of_the_old_one():
+    cluster, model = start_packing_cluster()
+    run_further_steps(cluster)
+    stop_and_shut_down(cluster)
+    destroy_agents(cluster, 1)
+    cluster.relaunch_job(allowed_changes=("code",))
+    cluster.run_for(2 * LAUNCH_JOIN_TIMEOUTS * FAILURE_TIMEOUT)
+    assert "before a step has shown" in cluster.find_leader().get_status().message
+    assert not model.extra_hosts
+
+
 def test_rank_of_a_quarantined_machine_is_packed():
     cluster, model = start_packing_cluster()
     bad_host = cluster.list_hosts("agent")[1]

@@ -14,7 +14,7 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.scheduling.launches import is_launch_recorded
+from stepmark.coordinator.scheduling.launches import is_launch_recorded, list_accepted_changes
 from stepmark.coordinator.scheduling.memory import MEGABYTE
 from stepmark.coordinator.scheduling.rank_fitting import (
     RankFitter,
@@ -94,6 +94,8 @@ class Packing:
             return RankPlacement(regular, {})
         registry = self._context.registry
         megabytes = registry.rank_peaks.list_peak_megabytes(record, needs_part_size=False)
+        if not registry.rank_peaks and list_accepted_changes(self._context, record):
+            megabytes = ()  # They are those of another program.
         peaks = [MEGABYTE * peak for peak in megabytes] or [0] * len(order)
         ranks = sorted(set(range(len(order))) - regular.keys(), key=lambda r: (-peaks[r], r))
         vacant_ranks = [rank for rank in ranks if rank not in slots]
