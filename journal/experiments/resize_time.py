@@ -33,19 +33,28 @@ def train(worker):
         return rank * row_count // world_size
 
     first, end = (get_start(worker.rank + offset, worker.world_size) for offset in (0, 1))
+    marks = [start_time, start_time]
     state = {"table": np.zeros((end - first, ROW_WORDS), np.uint64)}
 
     def read_table(old):
-        table = state["table"]
+        table, marks[:] = state["table"], [time.time()]
         for rank in range(len(old)):
             offset, stop = get_start(rank, len(old)), min(end, get_start(rank + 1, len(old)))
             for start in range(max(first, offset), stop, READ_ROWS):
                 rows = old.read_rows(rank, start - offset, min(stop, start + READ_ROWS) - offset)
                 table[start - first : start - first + len(rows)] = rows
+        marks.append(time.time())
         return table
 
-    for step in worker.steps(state, range(2), reshard={"table": read_table}):
-        times = (start_time, time.time(), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10)
+    for step in worker.steps(
+        state, range(2), reshard={"table": read_table}, process_local=["marks"]
+    ):
+        times = (
+            start_time,
+            time.time(),
+            resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10,
+            *marks,
+        )
         for start in range(first, end, READ_ROWS):
             rows = state["table"][start - first : start - first + READ_ROWS]
             if step == 0:
@@ -95,15 +104,21 @@ def main():
         evict_fragments(run_directory)
         result_path.unlink(missing_ok=True)
         launch_time = time.time()
-        process = start_job(count, "--continue-after", 1, "--allow-change", "workers@1")
+        process = start_job(
+            count, "--continue-after", 1, "--allow-change", "workers@1", "--allow-change", "code"
+        )
         while process.poll() is None and not result_path.exists():
             time.sleep(0.05)
         process.kill()
         process.wait()
-        starts, ends, peaks = zip(*json.loads(result_path.read_text()), strict=True)
+        starts, ends, peaks, read_starts, read_ends = zip(
+            *json.loads(result_path.read_text()), strict=True
+        )
         print(
             f"{options.workers} to {count}: restore {max(ends) - min(starts):.2f} s, from the "
-            f"launch {max(ends) - launch_time:.2f} s, largest worker {max(peaks) / 1e6:.0f} MB",
+            f"launch {max(ends) - launch_time:.2f} s, largest worker {max(peaks) / 1e6:.0f} MB; the "
+            f"function ran from {max(read_starts) - min(starts):.2f} to "
+            f"{max(read_ends) - min(starts):.2f} s",
             flush=True,
         )
         time.sleep(3)  # The kernel frees the workers' memory.

@@ -55,7 +55,7 @@ class ReadRange(Struct, frozen=True, tag=True):
     offset: Annotated[int, Meta(ge=0)]
     size: Annotated[int, Meta(gt=0)]
     as_digests: bool = False
-    """Send only the digest of each block. offset is then a multiple of 4096."""
+    """Send only the digest of each block, counted from offset."""
 
 
 class CheckFragment(Struct, frozen=True, tag=True):

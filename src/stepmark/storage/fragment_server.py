@@ -2,6 +2,7 @@
 
 import io
 import logging
+import os
 import socket
 import threading
 import time
@@ -38,6 +39,7 @@ from stepmark.quorum.messages import (
 )
 from stepmark.storage.credits import GatedReceiver
 from stepmark.storage.fragment_store import FragmentStore, open_fragment, read_uncached
+from stepmark.storage.io_buffers import IO_BYTES, borrow_buffer
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.manifest_store import ManifestStore
 from stepmark.storage.verifier import FragmentVerifier
@@ -224,11 +226,17 @@ def _send_data(connection: socket.socket, file: io.FileIO, header: FragmentHeade
 
 
 def _send_range(connection: socket.socket, file: io.FileIO, request: ReadRange) -> int:
-    """Return how many of the range's bytes the file had."""
+    """Return how many of the range's bytes the file had.
 
-    def send_digests(data: memoryview) -> None:
-        connection.sendall(b"".join(BlockView(data).compute_block_digests()))
-
-    if request.as_digests:
-        return read_uncached(file, request.size, send_digests, start=request.offset)
-    return connection.sendfile(file, request.offset, request.size)
+    Digests are computed through the page cache, because requests for the same bytes follow.
+    """
+    if not request.as_digests:
+        return connection.sendfile(file, request.offset, request.size)
+    total = 0
+    with borrow_buffer() as buffer:
+        for start in range(0, request.size, IO_BYTES):
+            target = buffer[: request.size - start]
+            count = os.preadv(file.fileno(), [target], request.offset + start)
+            connection.sendall(b"".join(BlockView(target[:count]).compute_block_digests()))
+            total += count
+    return total

@@ -55,15 +55,14 @@ def read_uncached(
     size: int,
     consume_data: Callable[[memoryview], None],
     begin_read: Callable[[], None] = lambda: None,
-    start: int = 0,
 ) -> int:
-    """Pass size bytes from start on to consume_data, and return how many the file had."""
+    """Pass the first size bytes to consume_data, and return how many the file had."""
     _enable_direct_io(file.fileno())
     total = 0
     with borrow_buffer() as buffer:
         for offset in range(0, size, IO_BYTES):
             begin_read()
-            count = min(os.preadv(file.fileno(), [buffer], start + offset), size - offset)
+            count = min(os.preadv(file.fileno(), [buffer], offset), size - offset)
             consume_data(buffer[:count])
             total += count
     return total

@@ -6,6 +6,7 @@ match the manifest, any block can be verified by itself.
 
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, combine_digests
 from stepmark.parts.coding import CHUNK_BYTES, ErasureCode, compute_share_size
@@ -16,6 +17,7 @@ from stepmark.parts.transfer import Transfer
 from stepmark.quorum.record import StoredObject
 
 DIGEST_BYTES = 16
+HOLDER_THREAD_COUNT = 8
 STRIPE_BYTES = 1 << 20
 """Of each fragment that is read to reconstruct a range of another."""
 
@@ -38,11 +40,16 @@ class ObjectRanges:
     def fetch_block_digests(self, stored: StoredObject) -> bytes:
         """Return the verified digests, concatenated. Only blocks that span fragments are sent."""
         digests = memoryview(bytearray(-(-stored.size // BLOCK_BYTES) * DIGEST_BYTES))
+
+        def fill_digests(blocks: tuple[int | None, int, int]) -> None:
+            number, start, end = blocks
+            target = digests[start * DIGEST_BYTES : end * DIGEST_BYTES]
+            if number is None or not self._request_digests(stored, number, start, target):
+                self._hash_blocks(stored, start, target)
+
         try:
-            for number, start, end in _list_holder_blocks(stored):
-                target = digests[start * DIGEST_BYTES : end * DIGEST_BYTES]
-                if number is None or not self._request_digests(stored, number, start, target):
-                    self._hash_blocks(stored, start, target)
+            with ThreadPoolExecutor(min(HOLDER_THREAD_COUNT, stored.data_count)) as executor:
+                list(executor.map(fill_digests, _list_holder_blocks(stored)))
         except OSError:
             pass
         else:

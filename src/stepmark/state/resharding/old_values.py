@@ -10,7 +10,7 @@ import numpy as np
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import MAPPINGS
-from stepmark.state.memory.ranges import copy_elements, get_address
+from stepmark.state.memory.ranges import copy_elements, get_address, view_memory
 from stepmark.state.resharding.parts import OldSnapshot
 from stepmark.state.snapshot.format import Array, Composite, Structure, compute_bounds
 from stepmark.state.snapshot.paths import is_subpath, list_children
@@ -59,7 +59,11 @@ class OldValues:
         strides = tuple(math.prod(shape[axis + 1 :]) * node.itemsize for axis in range(len(shape)))
         result, address = allocate_array(msgspec.structs.replace(node, strides=strides))
         offset, size = snapshot.locate_array(node)
-        if size:
+        if size and node.strides == strides:
+            snapshot.parts.read_ranges(
+                snapshot.rank, [(offset, view_memory(address, (size,)).data)]
+            )
+        elif size:
             buffer = np.empty(size, np.uint8)
             snapshot.parts.read_ranges(snapshot.rank, [(offset, buffer.data)])
             low, _ = compute_bounds(shape, node.strides, node.itemsize)
