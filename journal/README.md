@@ -37,6 +37,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [local-snapshots.md](local-snapshots.md) | Snapshots in memory between checkpoints |
 | [background-archive.md](background-archive.md) | Milestones, and archiving in the background |
 | [waits.md](waits.md) | Every wait, and what ends it |
+| [resizing.md](resizing.md) | The commit of another worker count, and verified byte ranges |
 | [resharding.md](resharding.md) | The state at another worker count; the DCP export |
 | [recovery.md](recovery.md) | Preloading and rank assignment |
 | [verified-resume.md](verified-resume.md) | Fresh processes and verified resumes |

@@ -104,9 +104,7 @@ def main():
         evict_fragments(run_directory)
         result_path.unlink(missing_ok=True)
         launch_time = time.time()
-        process = start_job(
-            count, "--continue-after", 1, "--allow-change", "workers@1", "--allow-change", "code"
-        )
+        process = start_job(count, "--continue-after", 1, "--allow-change", "workers@1")
         while process.poll() is None and not result_path.exists():
             time.sleep(0.05)
         process.kill()
@@ -116,8 +114,8 @@ def main():
         )
         print(
             f"{options.workers} to {count}: restore {max(ends) - min(starts):.2f} s, from the "
-            f"launch {max(ends) - launch_time:.2f} s, largest worker {max(peaks) / 1e6:.0f} MB; the "
-            f"function ran from {max(read_starts) - min(starts):.2f} to "
+            f"launch {max(ends) - launch_time:.2f} s, largest worker {max(peaks) / 1e6:.0f} MB; "
+            f"the function ran from {max(read_starts) - min(starts):.2f} to "
             f"{max(read_ends) - min(starts):.2f} s",
             flush=True,
         )

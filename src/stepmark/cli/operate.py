@@ -145,13 +145,14 @@ def pin_checkpoint(
 def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     """Go back to an older checkpoint. Newer checkpoints and their output are deleted."""
     view = job.get_view()
-    view.find_checkpoint(step)
+    worker_count = len(view.find_checkpoint(step).parts)
     if not _has_ended(job.get_leader_status()):
         raise UsageError("the job is running; end it with `stepmark stop` first")
     check_checkpoint_readable(view, step)
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
     _edit_record(job, command, timeout)
-    print(f"the job resumes from step {step}")
+    is_resized = worker_count != view.record.get_worker_count()
+    print(f"the job resumes from step {step}" + f" with --workers {worker_count}" * is_resized)
     if deleted_steps := [c.step for c in view.record.checkpoints if c.step > step]:
         print(f"deleted the checkpoints of steps {join_names(deleted_steps)}")
     archive = view.record.archive  # Its step is None after an earlier rollback.

@@ -13,7 +13,7 @@ from stepmark.parts.ranges.checkpoint import CheckpointRanges, run_in_threads
 from stepmark.parts.ranges.objects import ObjectRanges
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.agent import ManifestSlice
-from stepmark.protocol.worker import ReshardingWait
+from stepmark.protocol.worker import ProgressMessage, ReshardingWait
 from stepmark.quorum.record import Part, SharedContent
 from stepmark.state.resharding.request import ReshardFunctions
 from stepmark.worker.session import Session
@@ -38,7 +38,8 @@ def open_saved_parts(session: Session) -> Iterator[CheckpointRanges]:
     """A collective. Each rank verifies the block digests of one slice, and gets all others."""
     own = session.wait_until(lambda directive: directive.resharding).resharding
     assert own
-    config = session.config
+    config, count = session.config, session.assignment.saved_world_size
+    session.link.send(ProgressMessage(f"resharding the checkpoint of {count} workers"))
     with closing(RemoteFragmentSource(config.credentials, config.job.failure_timeout)) as source:
         source.job_id, source.generation = own.job_id, session.generation
         source.update_holders(own.holders)

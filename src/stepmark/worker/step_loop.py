@@ -188,6 +188,11 @@ class StepLoop(Generic[BatchT]):
         session.link.send(ProgressMessage())
         session.wait_until(lambda directive: not directive.is_resize_pending)
         session.set_activity("stepping")
+        if (assignment := session.assignment).rank == 0:
+            message = (
+                f"the job's worker count is {assignment.world_size} from step {session.step} on"
+            )
+            print(message, file=sys.stderr)
 
     def _explain_resume(self, is_unverified: bool) -> None:
         machine, step = self._session.machine, self._session.step

@@ -139,7 +139,8 @@ def test_stale_command_is_refused_and_a_rollback_restores_the_worker_count(runs,
     run_job(cluster, 3, exit_code=1, **RESIZE)
     assert f"--allow-change workers@{STEP_COUNT}" in cluster.read_log()
     assert cluster.get_status().workers == 6
-    run_command("rollback", "--dir", cluster.run_dir, "--step", FIRST_RESIZE)
+    result = run_command("rollback", "--dir", cluster.run_dir, "--step", FIRST_RESIZE)
+    assert b"from step 7 with --workers 4" in result.stdout
     assert cluster.get_status().workers == 4
     assert cluster.read_output() == runs.first.read_output()
     run_job(cluster, 4, FIRST_RESIZE + 1, continue_after=FIRST_RESIZE)
@@ -162,17 +163,29 @@ def test_earlier_checkpoints_and_output_stay_readable(runs, name, tmp_path):
     assert (tmp_path / "rank-00003.output").read_bytes() == runs.first.read_output(3)
 
 
-def test_machines_resize_a_job_from_its_archive(runs, tmp_path):
-    """The archive has 3 parts, and the output of a fourth rank that the new job continues."""
-    machines = Machines(tmp_path, 3)
-    machines.environment |= {"CONTROL_DIRECTORY": str(tmp_path)}
-    options = ["--from-archive", runs.root / "shrunk", "--archive", tmp_path / "archive"]
-    options += ["--agents", 2, "--allow-change", "workers", "--continue-after", SECOND_RESIZE]
+def test_job_from_an_archive_continues_the_output_of_a_retired_rank(runs, cluster):
+    archive = runs.root / "shrunk"
+    run_job(cluster, 6, from_archive=archive, continue_after=SECOND_RESIZE, **RESIZE)
+    assert f"the job's worker count is 6 from step {SECOND_RESIZE} on" in cluster.read_log()
+    is_equal = load_arrays(cluster.run_dir, 6) == load_arrays(runs.resized.run_dir, 6)
+    assert is_equal and cluster.read_output() == runs.output
+    run_job(cluster, 3, exit_code=1, **RESIZE)
+    assert f"at step {FIRST_RESIZE}, so this command may be stale" in cluster.read_log()
+
+
+def test_machines_resize_a_job_from_an_archive_and_then_on_their_disks(runs, tmp_path):
+    run_command("archive", "--dir", runs.first.run_dir, tmp_path / "first")
+    machines, archive = Machines(tmp_path, 3), tmp_path / "archive"
+    machines.environment["FINAL_STEPS"] = str(SECOND_RESIZE)
     try:
-        machines.start(range(3), *options, job="resized_job.py:train", workers=6)
-        machines.wait(0)
+        for workers, options in [
+            (3, ["--continue-after", FIRST_RESIZE, "--from-archive", tmp_path / "first"]),
+            (6, ["--continue-after", SECOND_RESIZE, "--agents", 2]),
+        ]:
+            options += ["--allow-change", "workers", "--archive", archive]
+            machines.start(range(3), *options, job="resized_job.py:train", workers=workers)
+            machines.wait(0)
     finally:
         machines.kill()
-    assert read_command_output("output", *select_job(tmp_path / "archive")) == runs.output
-    is_equal = load_arrays(tmp_path / "archive", 6) == load_arrays(runs.resized.run_dir, 6)
-    assert is_equal
+    is_equal = load_arrays(archive, 6) == load_arrays(runs.resized.run_dir, 6)
+    assert is_equal and read_command_output("output", "--archive", archive) == runs.output
