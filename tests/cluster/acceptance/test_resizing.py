@@ -18,6 +18,7 @@ from tests.cluster.harness import Cluster, read_command_output, run_command
 TARGET = f"{Path(job.__file__)}:train"
 FIRST_RESIZE, SECOND_RESIZE, STEP_COUNT = 7, 26, 40
 RESIZE = {"allow_change": "workers"}
+pytestmark = pytest.mark.xdist_group("resizing")
 
 
 def run_job(cluster, workers, final_step="", exit_code=0, environment=None, **options):
