@@ -308,6 +308,8 @@ class Measurement:
             if not (line := self.log.readline()):
                 time.sleep(0.005)
                 continue
+            while not line.endswith("\n"):  # A large event is still being written.
+                line += self.log.readline()
             self.events.append(event := json.loads(line))
             if event["event"] == name:
                 return event

@@ -1,7 +1,7 @@
 """CPU time and traffic of the production coordinator, with thousands of simulated machines.
 
 Each machine has agents and a storage node. Steps take 2 s, a checkpoint is due every 15 steps, and
-one machine is lost and repaired. Time is virtual, except that the coordinator is busy for as long
+one machine is lost (see --repair). Time is virtual, except that the coordinator is busy for as long
 as its calls really take. Frames are encoded and decoded; sockets and asyncio are not included.
 Reports queue while the coordinator is busy. With --milestones, the record first gets that many
 copies of the first checkpoint, whose files take 1.4 GB in the temporary directory for 1,000 of
@@ -478,8 +478,10 @@ def run_experiment(experiment: Experiment, results: dict) -> None:
     results.update(
         {f"recovery_{name}": sum(p[name] for p in phases) for name in ("seconds", "cpu")}
     )
-    experiment.start_phase("repair")
     results["recovery_longest_tick"] = experiment.longest_advance_seconds
+    if not experiment.options.repair:
+        return
+    experiment.start_phase("repair")
     experiment.run_until_event("rewrite")
     experiment.sent_bytes.clear()
     rewrites = experiment.machine.leader.rewrites
@@ -499,6 +501,7 @@ def main() -> None:
     parser.add_argument("--upload-seconds", type=float, default=4.0)
     parser.add_argument("--milestones", type=int, default=0)
     parser.add_argument("--max-gigabytes", type=int, default=3)
+    parser.add_argument("--repair", action="store_true")
     parser.add_argument("--trace", action="store_true")
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()

@@ -17,6 +17,7 @@ from contextlib import closing
 from pathlib import Path
 
 from stepmark.parts.blocks import BlockView
+from stepmark.parts.object_health import verify_object
 from stepmark.parts.transfer import Transfer
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Placement
@@ -37,29 +38,35 @@ CASES = {
 
 
 def store_checkpoint(cluster, uploaders, sizes_by_rank, attempt):
-    """Return the count of files, the seconds of the uploads and of the checks, and the CPU's."""
+    """Return the count of files, the seconds of the uploads and of the checks, and the CPU's.
+
+    The last value is the CPU time of what a node does for `verify`, with new connections.
+    """
     placement = Placement(tuple(cluster.holders), PARITY_COUNT, max_data_count=32)
 
     def upload_objects(rank):
         for size, kind in zip(sizes_by_rank[rank], ("part", "output"), strict=False):
             view, key = BlockView(memoryview(os.urandom(size))), (GENERATION, attempt, rank, kind)
             arguments = (view, ObjectKey(*key), compute_digest(view), placement, Transfer(JOB_ID))
-            yield from uploaders[rank].upload_object(*arguments).list_fragments()
+            yield uploaders[rank].upload_object(*arguments)
 
     start_time, start_cpu_time = time.monotonic(), time.process_time()
     with ThreadPoolExecutor(RANK_COUNT) as executor:
         results = executor.map(lambda rank: list(upload_objects(rank)), range(len(sizes_by_rank)))
-        fragments = [fragment for result in results for fragment in result]
+        objects = [stored for result in results for stored in result]
+    fragments = [fragment for stored in objects for fragment in stored.list_fragments()]
     upload_time = time.monotonic()
     for check_data in (True, False):
         assert all(cluster.servers[n].store.is_intact(f, check_data) for f, n in fragments)
     seconds = (upload_time - start_time, time.monotonic() - upload_time)
-    return len(fragments), *seconds, time.process_time() - start_cpu_time
+    cpu_time, source = time.process_time(), cluster.create_source()
+    assert not any(verify_object(source, JOB_ID, stored).problems for stored in objects)
+    return len(fragments), *seconds, cpu_time - start_cpu_time, time.process_time() - cpu_time
 
 
 def main():
     os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-    print("case | files | first: upload, s | later: upload | checks | CPU (median, and worst)")
+    print("case | files | first: upload, s | later: upload | checks | CPU | verify")
     for name, sizes_by_rank in CASES.items():
         with (
             tempfile.TemporaryDirectory(dir=sys.argv[1]) as directory,

@@ -70,6 +70,7 @@ class RankGroup:
         self._generation = record.version.generation
         self._start_time = self._event_time = self._scan_time = now
         self._stalled_stop = StalledStopDetector(context.config, self._start_step)
+        self._accepted_revision = -1
         self._preloads: dict[int, int] = {}
         self._silent_agents: list[int] = []
         self._interruption_time: float | None = None
@@ -91,8 +92,10 @@ class RankGroup:
         if not self.is_scanned:
             return None
         self._scan_time = now
-        for process_id, refusal in find_refusals(self.reports, self.requirements).items():
-            return FailureDiagnosis("unfit", (self.assignments[process_id].rank,), refusal)
+        if (revision := self._context.registry.agent_revision) != self._accepted_revision:
+            for process_id, refusal in find_refusals(self.reports, self.requirements).items():
+                return FailureDiagnosis("unfit", (self.assignments[process_id].rank,), refusal)
+            self._accepted_revision = revision
         if all(report.progress.generation == self._generation for report in self.reports):
             self._observe_progress(now)
         stall = self.is_running and self._stalled_stop.diagnose_failure(

@@ -42,8 +42,8 @@ PROBE_TIMEOUT_SECONDS = 0.8
 """Below the time for which a command waits for the leader once a standby has answered."""
 READ_BATCH_SECONDS = 0.02
 READ_BATCH_MINIMUM_WORKERS = 64
-GC_THRESHOLD = 50_000
-"""Above the object count of a burst of reports, so that none starts a collection."""
+GC_THRESHOLDS = (500_000, 2, 2)
+"""The first is above the object count of a burst of reports, so that none starts a collection."""
 OWNER_TIMEOUT_SECONDS = 60.0
 """A later answer of the archive's store is ignored, because it could stop a job in mid-run."""
 Request = MachineReport | StorageReply | CoordinatorReport | Command | StatusRequest | RecordRequest
@@ -105,7 +105,7 @@ class CoordinatorNode:
         )
 
     async def run(self, listener: socket.socket) -> None:
-        gc.set_threshold(GC_THRESHOLD)
+        gc.set_threshold(*GC_THRESHOLDS)
         if self._config.job.target and (url := self._config.job.archive_destination):
             loop = asyncio.get_running_loop()
             threading.Thread(target=self._read_archive_owner, args=(url, loop), daemon=True).start()

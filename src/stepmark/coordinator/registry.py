@@ -48,6 +48,8 @@ class Registry:
         """The highest that another coordinator has reported while it was stable."""
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
+        self.agent_revision = 0
+        """Grows with each report of an agent that differs in more than a heartbeat's fields."""
         self.process_revision = 0
         """Grows when a process is added or removed."""
         self.job_id = 0
@@ -115,6 +117,7 @@ class Registry:
             return previous is None or was_stable != report.is_stable
         if previous is None and not is_extra_agent(report.info.name):
             self.agent_join_time = now
+        self.agent_revision += 1
         return self._add_agent_report(report)
 
     def renew_agent(self, report_time: float, previous: Report, report: Report) -> bool:
@@ -238,6 +241,9 @@ class Registry:
 
     def get_silence_seconds(self, now: float, process_id: int) -> float:
         return now - self._report_times[process_id]
+
+    def list_silent_processes(self, since_time: float) -> list[int]:
+        return [key for key, report_time in self._report_times.items() if report_time < since_time]
 
     def get_longest_silence_seconds(self, now: float) -> float:
         return now - min(self._report_times.values(), default=now)

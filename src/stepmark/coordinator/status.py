@@ -34,9 +34,11 @@ def add_leader_status(
         status = replace(status, loss=status.loss or "fragments")
     status = leader.drains.add_status(status, leader.record)
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
-    quarantines = leader.recorder.create_attribution(leader.record).list_quarantines()
-    for report in group.reports if group else ():  # Without a spare, it may have kept a rank.
-        quarantines.pop(report.info.machine, None)
+    has_failures = bool(leader.recorder.log.entries)
+    attribution = leader.recorder.create_attribution(leader.record) if has_failures else None
+    quarantines = attribution.list_quarantines() if attribution else {}
+    for report in group.reports if group and quarantines else ():
+        quarantines.pop(report.info.machine, None)  # Without a spare, it may have kept a rank.
     return replace(
         status.add_archive(leader.record, context.clock.unix_time, leader.archive.get_error()),
         state=state,
@@ -73,11 +75,11 @@ def _describe_drain_error(context: CoordinatorContext, leader: Leader) -> str:
 
 def _describe_refused_spares(context: CoordinatorContext, leader: Leader) -> dict[str, str]:
     """Without a group, the message names a refusal. Of a traceback, the last line is kept."""
-    refusals = list_refusals(context, leader.record) if leader.group else {}
+    agents, group = context.registry.agents, leader.group
+    spares = [agents[key] for key in agents if key not in group.assignments] if group else []
     return {
-        context.registry.agents[process_id].info.name: refusal.splitlines()[-1]
-        for process_id, refusal in refusals.items()
-        if leader.group and process_id not in leader.group.assignments
+        agents[process_id].info.name: refusal.splitlines()[-1]
+        for process_id, refusal in list_refusals(context, leader.record, spares).items()
     }
 
 

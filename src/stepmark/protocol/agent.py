@@ -186,7 +186,7 @@ class SharingPlan(Struct, frozen=True, array_like=True):
     includes_pages: bool = True
 
 
-class AgentDirective(Struct, frozen=True, tag=True):
+class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True):
     generation: int
     sequence: int = 0
     record_sequence: int = 0
@@ -253,7 +253,7 @@ class AgentDirective(Struct, frozen=True, tag=True):
         return self.assignment is not None or self.spare_buffer_size is not None
 
 
-class Snapshot(Struct, frozen=True, tag=True):
+class Snapshot(Struct, frozen=True, tag=True, omit_defaults=True):
     """A filled buffer. The part is its first part_size bytes.
 
     Bytes output_offset to output_size of the rank's output are at output_start in the buffer.
@@ -361,7 +361,7 @@ class StoreOutage(Struct, frozen=True, tag=True):
     error: str
 
 
-class AgentReport(Struct, frozen=True, tag=True):
+class AgentReport(Struct, frozen=True, tag=True, omit_defaults=True):
     info: NodeInfo
     counter: int
     generation: int

@@ -36,7 +36,7 @@ class NodeInfo(Struct, frozen=True, array_like=True):
         return self.machine == self.name
 
 
-class StorageReport(Struct, frozen=True, tag=True):
+class StorageReport(Struct, frozen=True, tag=True, omit_defaults=True):
     """A node's durable state. It serves as heartbeat, pre-vote, promise and acknowledgement."""
 
     info: NodeInfo
@@ -109,7 +109,7 @@ class CatalogOffer(Struct, frozen=True, array_like=True):
     """The node may request them from the sender."""
 
 
-class StorageDirective(Struct, frozen=True, tag=True):
+class StorageDirective(Struct, frozen=True, tag=True, omit_defaults=True):
     """Asks for a promise of generation, and is the leader's heartbeat and commit notice."""
 
     job_id: int

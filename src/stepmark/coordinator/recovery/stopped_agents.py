@@ -21,7 +21,8 @@ class StoppedAgents:
 
     def list_silent_agents(self, now: float) -> list[int]:
         """Call observe_process for these every retry_seconds."""
-        return [key for key in self._assignments if self._is_silent(now, key)]
+        silent = self._registry.list_silent_processes(now - self._config.failure_timeout / 3)
+        return [key for key in silent if key in self._assignments and self._is_silent(now, key)]
 
     def observe_process(self, process_id: int, existence_time: float) -> None:
         if process_id in self._assignments:

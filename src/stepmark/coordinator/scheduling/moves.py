@@ -12,7 +12,7 @@ from stepmark.coordinator.recovery.attribution import count_failures
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import DOWNLOAD_BYTES_PER_SECOND
 from stepmark.coordinator.scheduling.requirements import find_refusal
-from stepmark.coordinator.scheduling.spares import list_busy_machines
+from stepmark.coordinator.scheduling.spares import LARGE_JOB_RANKS, list_busy_machines
 from stepmark.coordinator.scheduling.speeds import (
     add_moves,
     discount_seconds,
@@ -30,6 +30,8 @@ from stepmark.quorum.speeds import Move, Speeds
 INITIAL_BATCHES = 2
 """One measures the spares, and one corrects for those that proved slow."""
 AMORTIZATION_FACTOR = 2
+CHECK_SECONDS_PER_RANK = 1e-3
+"""Limits the measurements to about 1% of the leader's time."""
 TRANSFERS_PER_COMMIT = 2
 """Each machine sends and receives a part."""
 FAILED_TARGET_SLOWNESS = 8.0
@@ -60,6 +62,8 @@ class Moves:
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
     ) -> None:
         sample_seconds = self._context.config.speed_sample_seconds
+        if record.world_size >= LARGE_JOB_RANKS:
+            sample_seconds = max(sample_seconds, CHECK_SECONDS_PER_RANK * record.world_size)
         if group.checkpoints.last_error:  # The ranks would wait for each attempt that fails.
             self.batch = []
             self._spreading.postpone_move()
@@ -130,7 +134,8 @@ class Moves:
         return [
             report.info
             for process_id, report in self._context.registry.agents.items()
-            if excluded.isdisjoint((process_id, report.info.machine))
+            if process_id not in excluded
+            and report.info.machine not in excluded
             and report.worker_is_ready
             and report.job_id == record.job_id
             and not find_refusal(report, group.requirements)

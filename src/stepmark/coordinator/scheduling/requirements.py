@@ -93,13 +93,18 @@ def find_refusals(
     return refusals
 
 
-def list_refusals(context: CoordinatorContext, record: ControlRecord) -> dict[int, str]:
-    """Return find_refusal by process id, for the agents that a launch in progress refuses."""
+def list_refusals(
+    context: CoordinatorContext, record: ControlRecord, reports: Iterable[AgentReport] | None = None
+) -> dict[int, str]:
+    """Return find_refusal by process id, for the agents that a launch in progress refuses.
+
+    With reports, only those are examined.
+    """
     if get_requirements(context, record) is None:
         return {}
     agents = context.registry.agents
     requirements = choose_requirements(context, record, agents.values())
-    return find_refusals(agents.values(), requirements)
+    return find_refusals(agents.values() if reports is None else reports, requirements)
 
 
 def _choose_options(
