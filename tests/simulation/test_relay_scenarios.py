@@ -68,6 +68,26 @@ def test_unchanged_processes_send_only_heartbeats_and_the_leader_has_their_whole
     assert reports and not any(report.changes for _, report in reports)
 
 
+def test_leader_rebuilds_only_reports_that_were_sent_despite_loss_and_reordering(monkeypatch):
+    cluster, agent = start_machines()
+    registry, publish, published = cluster.find_leader().machine.registry, agent.publish, {}
+    monkeypatch.setattr(agent, "publish", lambda r: publish(published.setdefault(r.counter, r)))
+    reports, network = record_reports(cluster, monkeypatch), cluster.network
+    network.loss_probability = network.duplicate_probability = network.delay_probability = 0.2
+    network.max_delay_seconds, compared_counters = FAILURE_TIMEOUT / 3, set()
+
+    def compare_reports():
+        known = registry.agents.get(agent.info.process_id)
+        if known and known.counter in published:
+            assert known == published[known.counter]
+            compared_counters.add(known.counter)
+        return len(compared_counters) >= 100
+
+    cluster.run_until(compare_reports)
+    omitted = {name for _, r in reports for change in r.changes for name in change.omitted_fields}
+    assert omitted >= {"environment", "upload"}
+
+
 def test_stopped_agent_is_replaced_while_its_machine_goes_on_reporting():
     cluster, agent = start_machines()
     registry = cluster.find_leader().machine.registry

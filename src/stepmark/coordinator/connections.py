@@ -21,11 +21,13 @@ from stepmark.protocol.relay import (
     ProcessReport,
     RelayDirective,
     apply_sample,
+    expand_change,
 )
 from stepmark.quorum.proposer import ProposerPhase
 
 STATUSES_PER_SECOND = 200
 """For all launchers, as long as each gets four in a failure timeout."""
+EARLY_BROADCAST_FRACTION = 0.6
 KeyT = TypeVar("KeyT", bound=Hashable)
 
 
@@ -79,10 +81,15 @@ class MachineConnections(Generic[KeyT]):
             is_urgent = self._update_connection(now, key, report)
         for change in report.changes:
             process_id = change.report.info.process_id
-            known = reports.get(process_id, change.report)
-            if process_id in connection.process_ids and known.counter <= change.report.counter:
-                reports[process_id], self._routes[process_id] = change.report, key
-                is_urgent |= self._add_report(now, change.report, change.age_seconds)
+            base = reports.get(process_id)
+            is_outdated = base is not None and base.counter > change.report.counter
+            if is_outdated or process_id not in connection.process_ids:
+                continue
+            if (current := expand_change(change, base)) is None:
+                is_due = connection.lacks_base = True
+                continue
+            reports[process_id], self._routes[process_id] = current, key
+            is_urgent |= self._add_report(now, current, change.age_seconds)
         for heartbeat in report.heartbeats:
             process_id = heartbeat.process_id
             base = reports.get(process_id)
@@ -121,7 +128,7 @@ class MachineConnections(Generic[KeyT]):
             elif (key := self._routes.get(action.process_id)) is not None:
                 delivery = Delivery(action.process_id, cast(MessageToProcess, action.message))
                 batches.setdefault(key, []).append(delivery)
-        self._schedule_broadcast(now)
+        self._schedule_broadcast(now, len(batches))
         for key in self._due_keys:
             batches.setdefault(key, []).append(self._create_directive(self._connections[key]))
         self._due_keys.clear()
@@ -215,7 +222,8 @@ class MachineConnections(Generic[KeyT]):
         self._is_muted = is_muted
         machine.set_lacks_reports(is_muted or bool(self._awaited_keys))
 
-    def _schedule_broadcast(self, now: float) -> None:
+    def _schedule_broadcast(self, now: float, receiver_count: int) -> None:
+        """It comes early if that lets it share the packets which receiver_count relays get now."""
         machine, config, connections = self._machine, self._config, self._connections
         is_leader = machine.proposer.is_incumbent
         state = (machine.proposer.coordinators, is_leader, self._is_muted)
@@ -224,6 +232,8 @@ class MachineConnections(Generic[KeyT]):
         if has_launchers:
             shortest = max(config.heartbeat_seconds, len(connections) / STATUSES_PER_SECOND)
             interval = min(interval, shortest)
+        if 2 * receiver_count > len(connections):
+            interval *= EARLY_BROADCAST_FRACTION
         is_due = not self._is_muted and now - self._broadcast_time >= interval
         if is_due or state != self._broadcast_state:
             self._broadcast_time, self._broadcast_state = now, state

@@ -19,6 +19,8 @@ from stepmark.transport.sockets import Address
 ProcessReport = AgentReport | StorageReport
 MessageToProcess = AgentDirective | MessageToStorage
 StorageReply = RecordContent | ReadManifests | ManifestContents | FragmentsConfirmed
+LARGE_FIELDS = ("environment", "upload", "next_upload", "first_input")
+"""The optional fields of AgentReport that a ChangedReport may omit."""
 
 
 class AgentSample(Struct, frozen=True, array_like=True, gc=False):
@@ -52,6 +54,9 @@ class ChangedReport(Struct, frozen=True, array_like=True):
     report: ProcessReport
     age_seconds: float
     """Since the process sent it. A relay never renews a report: only its process does."""
+    omitted_fields: tuple[str, ...] = ()
+    """They equal those of each report since base_counter."""
+    base_counter: int = 0
 
 
 class MachineReport(Struct, frozen=True, tag=True):
@@ -107,6 +112,16 @@ def apply_sample(base: ProcessReport, counter: int, sample: AgentSample | None) 
         archive_progress=sample.archive_progress,
         rewrite_progress=sample.rewrite_progress,
     )
+
+
+def expand_change(change: ChangedReport, base: ProcessReport | None) -> ProcessReport | None:
+    """Return the whole report, or None if base lacks the omitted fields."""
+    if not change.omitted_fields:
+        return change.report
+    if not isinstance(base, AgentReport) or base.counter < change.base_counter:
+        return None
+    names = (name for name in LARGE_FIELDS if name in change.omitted_fields)
+    return replace(change.report, **{name: getattr(base, name) for name in names})
 
 
 def fits_heartbeat(previous: ProcessReport, report: ProcessReport) -> bool:

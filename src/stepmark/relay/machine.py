@@ -10,10 +10,13 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import CoordinatorList, JobStatus
 from stepmark.protocol.relay import (
+    LARGE_FIELDS,
     ChangedReport,
     Delivery,
     Heartbeat,
@@ -59,6 +62,8 @@ class _Process:
     report_time: float
     base_counter: int
     """Of the last report that did not fit a heartbeat."""
+    field_counters: dict[str, int]
+    """For each of an agent's LARGE_FIELDS, that of the report in which it last changed."""
 
 
 @dataclass(slots=True)
@@ -98,7 +103,9 @@ class RelayMachine:
         if known and fits_heartbeat(known.report, report):
             known.report, known.report_time, is_urgent = report, now, False
         else:
-            self._processes[process_id] = _Process(report, now, report.counter)
+            self._processes[process_id] = _Process(
+                report, now, report.counter, _find_field_counters(known, report)
+            )
             self._unchanged_agent_ids.discard(process_id)
             is_urgent = not (
                 isinstance(report, AgentReport) and self._unchanged_agent_ids and not report.failure
@@ -201,7 +208,7 @@ class RelayMachine:
                 continue
             connection.sent_counters[process_id] = report.counter
             if sent_counter < process.base_counter:
-                changes.append(ChangedReport(report, age_seconds))
+                changes.append(_create_change(process, sent_counter, age_seconds))
             else:
                 counters = (process.base_counter, report.counter)
                 sample = create_sample(report)
@@ -221,3 +228,22 @@ class RelayMachine:
 
     def _update_addresses(self) -> None:
         self.addresses = tuple(dict.fromkeys(self._seeds + self._announced_addresses))
+
+
+def _find_field_counters(known: _Process | None, report: ProcessReport) -> dict[str, int]:
+    return {
+        name: known.field_counters[name]
+        if known and getattr(known.report, name) == getattr(report, name)
+        else report.counter
+        for name in (LARGE_FIELDS if isinstance(report, AgentReport) else ())
+    }
+
+
+def _create_change(process: _Process, sent_counter: int, age_seconds: float) -> ChangedReport:
+    omitted = {
+        name: counter
+        for name, counter in process.field_counters.items()
+        if counter <= sent_counter and getattr(process.report, name) is not None
+    }
+    report = replace(process.report, **dict.fromkeys(omitted))
+    return ChangedReport(report, age_seconds, tuple(omitted), max(omitted.values(), default=0))
