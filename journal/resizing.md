@@ -78,11 +78,13 @@ cache before each run, and the runs alternate. All figures are measured. Other j
 |---|---|---|---|
 | First version | 3.7, 4.1, 4.5 | 7.8, 8.4, 11.1 | 7.2, 8.5, 10.8 |
 | Final | 5.0, 4.4, 5.2 | 6.6, 5.6, 6.0 | 6.7, 5.9, 6.1 |
+| Final, in a later series | 4.3, 4.5, 3.3 | 6.7, 4.8, 4.5 | |
+| In that series, with direct I/O for the digests | The same runs | 10.3, 10.4, 8.5 | |
 | Final, without one storage node's fragments | 4.5, 4.0, 4.2 | 9.2, 8.7, 6.6 | |
 
 The first version hashed with direct I/O, as scrubs do, on the guess that hashing is nearly free. But the disk was the limit: the digests took as long as a
-cold restore, and the ranges took as long again. The holders now hash through the page cache. The same change asks an object's holders in parallel, and reads
-contiguous rows without a copy.
+cold restore, and the ranges took as long again. The holders now hash through the page cache, which alone saves 35 to 54%. Asking an object's holders in
+parallel, and reading contiguous rows without a copy, showed no gain on this one disk. A node whose page cache cannot hold its fragments of one checkpoint reads them twice.
 
 Without a storage node, a missing range is decoded twice, once for its digests and once for its bytes. That takes up to 2.2 times a cold restore.
 
