@@ -64,11 +64,11 @@ def wait_until_repaired(fleet, redundancy):
     wait_until(lambda: fleet.get_status()["redundancy"] >= redundancy, 120)
 
 
-def run_loss(directory, workers, machine_count, is_silent=False):
+def run_loss(directory, workers, machine_count, lost_count=3, is_silent=False):
     with Fleet(directory, workers, 110, 16, SLEEPING_STEPS) as fleet:
         fleet.create_job(machine_count)
         fleet.wait_for_steps(random.randint(60, 80))
-        lose_machines(fleet, 3, is_silent)
+        lose_machines(fleet, lost_count, is_silent)
         fleet.check_output()
 
 
@@ -149,8 +149,12 @@ SCENARIOS = {
     "memory": run_memory,
     "3-of-16": partial(run_loss, workers=16, machine_count=16),
     "3-of-16-with-spares": partial(run_loss, workers=16, machine_count=19),
-    "3-of-16-silent": partial(run_loss, workers=16, machine_count=16, is_silent=True),
-    "3-of-16-silent-with-spares": partial(run_loss, workers=16, machine_count=19, is_silent=True),
+    "1-of-5": partial(run_loss, workers=5, machine_count=5, lost_count=1),
+    "1-of-5-with-spare": partial(run_loss, workers=5, machine_count=6, lost_count=1),
+    "1-of-5-silent": partial(run_loss, workers=5, machine_count=5, lost_count=1, is_silent=True),
+    "1-of-5-silent-with-spare": partial(
+        run_loss, workers=5, machine_count=6, lost_count=1, is_silent=True
+    ),
     "3-of-12": partial(run_loss, workers=12, machine_count=12),
     "half": run_half,
     "notice": partial(run_notice, setup_seconds=0),
