@@ -51,6 +51,8 @@ because a lost machine is silent.
   Successors now ask each other in every round, and the report of a new coordinator restarts the wait.
 - The search first began after T / 3. The leader of a large job sends a status only every T / 4, so one slow tick would have made every
   launcher search. It now begins one heartbeat interval later.
+- SIGTERM to the only coordinator's machine, and then to all others, left an appointed standby waiting 30 s for a paused machine. Its next command
+  then missed the ended launch. After SIGTERM, only the leader and the first hosts of `--join` now wait for the others.
 - Launchers printed `electing a leader` whenever a standby answered before a slow leader, and the leader did so for each planned generation.
   Only a candidate's own status now gives that line.
 
@@ -60,6 +62,11 @@ Seeds from 97,000,000 run the production `Succession` on 4 to 12 machines, under
 destroy all coordinators' machines up to three times, and in 30% of the runs restart all disks behind a DNS name.
 
 Of the first 320 seeds, one failed. The simulated operator withheld `--accept-bare-majority` for the old image of a node that had never voted.
+With that corrected, and with relays, 400 of 400 seeds passed. They had 2,082 replaced machines, 545 losses of all coordinators and 114 restarts at new addresses.
+In 40 of them the operator had to pass `--accept-bare-majority`, because restarts followed lost disks in a cluster without witnesses.
+
+On 128 simulated machines, steps ran 1.3 T after the loss of the three coordinators, and one successor had started. With the first five successors
+lost too, they ran after 2.2 T, and five had started.
 
 ## Limits
 

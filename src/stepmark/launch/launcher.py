@@ -21,6 +21,7 @@ from stepmark.launch.serving import (
     create_stop_command,
     get_command_result,
     has_missed_job,
+    is_appointed_standby,
     is_new_launch,
     may_evacuate,
     remove_coordinator_target,
@@ -202,7 +203,8 @@ def run_launch(
             if keep_serving and is_terminating.is_set() and status.superseded_launch_ids:
                 # A machine that missed the outcome would stop the next launch with its drain.
                 supervisor.stop_nodes(["storage"])
-                _wait_for_other_machines(plan, supervisor, poller, status, {"agent"})
+                if not is_appointed_standby(plan, status):  # Those of --join and the leader wait.
+                    _wait_for_other_machines(plan, supervisor, poller, status, {"agent"})
             elif keep_serving:
                 start_repair_agent(plan, supervisor)
                 may_get_notice = plan.machine and not is_terminating.is_set()

@@ -30,6 +30,13 @@ def has_missed_job(plan: LaunchPlan, final: JobStatus) -> bool:
     return bool(plan.job.target and launch_ids) and plan.launch_id not in launch_ids
 
 
+def is_appointed_standby(plan: LaunchPlan, final: JobStatus) -> bool:
+    """Whether another machine's coordinator leads, and this one is no first host of --join."""
+    is_listed = plan.coordinator is None or plan.coordinator.join_index is not None
+    leader_launch_id = next(iter(final.ended_launch_ids), plan.launch_id)
+    return not is_listed and leader_launch_id != plan.launch_id
+
+
 def is_new_launch(plan: LaunchPlan, status: JobStatus) -> bool:
     """Whether status comes from an ended launch whose outcome does not apply to this launcher."""
     launch_ids = status.superseded_launch_ids
