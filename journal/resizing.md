@@ -95,4 +95,5 @@ In 600 seeds from 53,000,000, an operator committed 1,090 resizes and 606 rollba
 The same reset would have released waiting ranks into a step, so they compare the job's count with their own assignment.
 
 Two of the 600 failed in the simulator itself: a worker that hangs forever has no peer to notice it after a resize to one worker, and
-workers that outlive an outcome may step after a rollback has restored their count. Nothing of those steps can commit.
+workers that outlive an outcome may step after a rollback has restored their count. Nothing of those steps can commit. Three of the next 400 failed
+because the simulated worker took the holders' addresses later than the real one does.

@@ -168,6 +168,7 @@ class Session:
         assignment, settings = self._assignment, self._cluster.settings
         yield from self._wait_until(lambda directive: directive.resharding)
         self.manifest_slice = self.worker.directive.resharding.manifest
+        self.worker.agent.transfers.update_holders(self.worker.directive.resharding.holders)
         yield from self._run_collective(0)
         slices = [self._peers[rank].manifest_slice for rank in range(assignment.world_size)]
         (parts, shared), contents = join_slices(slices), []
