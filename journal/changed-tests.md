@@ -489,3 +489,4 @@ The relay changes the order of the simulator's random draws, and so the timing o
 - `test_standby_does_not_reset_the_progress_line` expects `the leader has not answered` for a standby's reply. A new test expects the old line for a candidate's.
 - `test_status_names_recorded_variables_during_an_election` waits for `starting a generation`, the new message of the same phase.
 - The simulated operator passes `--accept-bare-majority` also while a node that never was a member has an old image. It used to wait for ever in that case (seed 97,000,026).
+- The `process_group` fixture of `test_library_objects.py` passes the size, the rank and the thread to `FencedProcessGroup` separately. Its tests are unchanged.

@@ -10,6 +10,7 @@ code. T is `--failure-timeout`, 5 s by default. After SIGTERM, a launcher exits 
 | A quorum, for an election or a write | `waiting`, with the missing nodes. A disk that hangs for 4 T gets a `disk_error`. |
 | A quorum's answer before a command's reply | 0.8 s, then the reply claims no quorum |
 | Enough agents that can run the job; a quarantine | `waiting` |
+| A prestarted process's set-up, once its agent has a rank | Three usual set-ups and 2 T, and then a new process |
 | The agents' imports | `waiting` after 12 T, and the agent's deadline |
 | The next attempt at a failed step | Its delay, shown as `waiting` |
 | The local snapshots of a restarting agent; their commit | 4 T; 4 T or the duration of the steps that they save |

@@ -15,8 +15,10 @@ from stepmark.agent.actions import (
 )
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.machine import AgentMachine
+from stepmark.agent.prestart import MEMORY_ERROR, PrestartPolicy
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.launch import extract_options
+from stepmark.protocol.prestart import SetupComplete
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective
 from tests.simulation.archive_model import run_archive_task
 from tests.simulation.network import Node
@@ -38,11 +40,14 @@ class AgentNode(Node):
             index,
             config.speed_sample_seconds,
             extract_options(config),
+            PrestartPolicy(config),
         )
         self.buffers = host.buffers
         """Each holds a part and the output that is sealed with it."""
         self.transfers = Transfers(self)
         self.worker = WorkerProcess(self)
+        self.standby = None
+        """Only a prestarted one has a process."""
         # A constant delay keeps the order of the socket pair.
         self._pipe_seconds = cluster.rng.choice((0.0001, 0.002, 0.05))
         self.call_periodically(cluster.config.heartbeat_seconds, self._handle_tick)
@@ -57,6 +62,25 @@ class AgentNode(Node):
     def send_from_worker(self, message) -> None:
         self.call_later(self._pipe_seconds, self._handle_worker_message, message)
 
+    def send_from_setup(self, sender, message) -> None:
+        """The sender may be promoted or discarded before the message arrives."""
+
+        def handle_message() -> None:
+            policy = self.machine.prestart
+            if sender is self.worker:
+                self._handle_worker_message(message)
+            elif sender is self.standby and isinstance(message, SetupComplete):
+                policy.observe_setup(message.seconds, policy.standby)
+            elif sender is self.standby:
+                self.drop_standby(message.reason)
+
+        self.call_later(self._pipe_seconds, handle_message)
+
+    def drop_standby(self, reason: str) -> None:
+        self.standby.kill()
+        self.standby, self.machine.standby_is_ready = None, False
+        self.machine.prestart.drop_standby(self.machine.directive, reason)
+
     def kill_worker(self, exit_code: int = -signal.SIGKILL) -> None:
         if self.worker.is_alive:
             self.worker.kill()
@@ -65,10 +89,24 @@ class AgentNode(Node):
     def kill(self) -> None:
         super().kill()
         self.worker.kill()
+        if self.standby:
+            self.standby.kill()
+
+    def _prestart_standby(self) -> None:
+        machine, policy = self.machine, self.machine.prestart
+        policy.is_memory_short = self.host in self.cluster.prestart_model.hosts_without_memory
+        if self.standby and policy.is_memory_short:
+            self.drop_standby(MEMORY_ERROR)
+        elif machine.standby_is_ready and (
+            forecast := policy.start_standby(self.read_clock(), machine.directive)
+        ):
+            self.standby = WorkerProcess(self, is_standby=True)
+            self.standby.call_later(0.0, self.standby.receive, WorkerDirective(forecast=forecast))
 
     def _handle_tick(self) -> None:
         progress = self.worker.read_progress()
         self.machine.standby_is_ready |= progress.activity == "stepping" and progress.step % 4 == 3
+        self._prestart_standby()
         self._execute_actions(self.machine.handle_tick(self.read_clock(), progress))
         if self.worker.waiting_for >= 0:  # A partition may have ended, or a peer died.
             self.worker.call_later(0.0, self.worker.wake)
@@ -80,7 +118,7 @@ class AgentNode(Node):
 
     def _handle_exit(self, exit_code: int) -> None:
         step, has_standby = self.worker.read_progress().step, self.machine.standby_is_ready
-        self.worker = WorkerProcess(self, has_standby)
+        self.worker, self.standby = self.standby or WorkerProcess(self, has_standby), None
         now, successor = self.read_clock(), LOADED if has_standby else None
         self._execute_actions(self.machine.handle_worker_exit(now, exit_code, step, successor))
 

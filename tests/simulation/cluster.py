@@ -21,6 +21,7 @@ from tests.simulation.coordinator_node import CoordinatorNode
 from tests.simulation.event_loop import Disk, EventLoop, Host
 from tests.simulation.launch_model import LaunchModel
 from tests.simulation.network import PORTS, Network, Node
+from tests.simulation.prestart_model import PrestartModel
 from tests.simulation.relay_node import CLOSE_SECONDS, RelayNode
 from tests.simulation.storage_node import StorageNode
 
@@ -104,6 +105,7 @@ class Cluster:
         self.archive_store = ArchiveStore(self)
         self.launch_id = 1
         self.launch_model = LaunchModel(self)
+        self.prestart_model = PrestartModel(self)
         self.hosts: list[Host] = []
         self.events: list[Event] = []
         self.sessions: dict[int, dict] = {}

@@ -1,6 +1,7 @@
 """Runs seeds in parallel, or replays one: python -m tests.simulation.sweep --help."""
 
 import argparse
+import random
 import sys
 import time
 import traceback
@@ -17,6 +18,7 @@ from stepmark.quorum.manifests import catalog
 from tests.simulation.checker import Violation
 from tests.simulation.cluster import Event
 from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.prestart_model import PRESTART_SEED_OFFSET
 from tests.simulation.random_faults import MANIFEST_SEEDS, create_faulty_cluster
 
 END_TIMEOUT_SECONDS = 400.0
@@ -35,11 +37,16 @@ class Result:
 
 def run_seed(seed: int, planted_bug: str | None = None) -> Result:
     start_time, error = time.process_time(), None
+    has_prestart, base_seed = divmod(seed, PRESTART_SEED_OFFSET)
     with (
         PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext(),
-        patch.object(catalog, "MIN_OVERLAID_BYTES", 0) if seed in MANIFEST_SEEDS else nullcontext(),
+        patch.object(catalog, "MIN_OVERLAID_BYTES", 0)
+        if base_seed in MANIFEST_SEEDS
+        else nullcontext(),
     ):
-        cluster = create_faulty_cluster(seed)
+        cluster = create_faulty_cluster(base_seed)
+        if has_prestart:
+            cluster.prestart_model.enable_prestart(random.Random(seed))
         cluster.log_event("simulator", "settings", **vars(cluster.settings))
         try:
             cluster.run_to_end(END_TIMEOUT_SECONDS)

@@ -9,9 +9,11 @@ from operator import add, or_
 
 import msgspec
 
+from stepmark.agent.prestart import NEW_JOB_VERSIONS
 from stepmark.protocol.agent import Assignment, Failure, Snapshot, StoreOutage
 from stepmark.protocol.launch import apply_options
 from stepmark.protocol.lost_variables import REFUSAL_REASON
+from stepmark.protocol.prestart import SetupComplete
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress, StepTotals
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -78,9 +80,14 @@ class WorkerProcess(Process):
         )
 
     def _run_process(self) -> Iterator[None]:
-        while not self.directive.assignment:
+        while not (self.directive.assignment or self.directive.forecast):
             yield
-        yield from Session(self, self.directive.generation, self.directive.assignment).run()
+        cluster = self.agent.cluster
+        setup_seconds = cluster.settings.setup_seconds
+        if not self.directive.assignment:
+            setup_seconds = yield from cluster.prestart_model.run_early_process(self)
+        session = Session(self, self.directive.generation, self.directive.assignment)
+        yield from session.run(setup_seconds)
 
 
 class Session:
@@ -111,11 +118,12 @@ class Session:
         cluster.launch_model.observe_assignment(assignment)
         self._peers[self._rank] = self
 
-    def run(self) -> Iterator[None]:
+    def run(self, setup_seconds: float) -> Iterator[None]:
         machine, checker = self._machine, self._cluster.checker
         self._set_activity("starting")
-        if setup_seconds := self._cluster.settings.setup_seconds:
+        if setup_seconds:
             yield from self._wait_until(lambda _: False, setup_seconds)
+            self.worker.agent.send_from_setup(self.worker, SetupComplete(setup_seconds))
         if self._assignment.saved_world_size:
             yield from self._reshard_parts()
         elif self._assignment.start_step is not None:
@@ -351,7 +359,7 @@ class Session:
             output_size=size,
             held=action.held,
             final=action.final,
-            input_fingerprint={},
+            input_fingerprint=NEW_JOB_VERSIONS,
             cost_seconds=self._cluster.settings.checkpoint_cost_seconds,
             local=action.local,
             has_reference_step=not action.final,

@@ -11,6 +11,7 @@ from stepmark.agent.actions import (
 )
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.buffer_state import BufferState
+from stepmark.agent.prestart import PrestartPolicy
 from stepmark.agent.step_window import StepWindow
 from stepmark.agent.task_slot import TaskSlot
 from stepmark.agent.worker_state import WorkerState, describe_exit
@@ -28,10 +29,11 @@ from stepmark.protocol.agent import (
     Upload,
 )
 from stepmark.protocol.archive import ArchiveResult, CopyObject
-from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
+from stepmark.protocol.config import SPEED_SAMPLE_SECONDS, JobConfig
 from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
 from stepmark.protocol.packing import MemoryReport
+from stepmark.protocol.prestart import SetupComplete, SetupRejected
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -65,7 +67,9 @@ class AgentMachine:
         index: BufferIndex | None = None,
         sample_seconds: float = SPEED_SAMPLE_SECONDS,
         options: LaunchOptions | None = None,
+        prestart: PrestartPolicy | None = None,
     ) -> None:
+        self.prestart = prestart or PrestartPolicy(JobConfig())
         self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0, job_id=info.job_id)
         self._whole_directive = self.directive
@@ -142,6 +146,12 @@ class AgentMachine:
                 self._import_error_count = self._import_error_count + 1 if message.error else 0
             case ProgressMessage():
                 self._progress_text = message.text
+            case SetupComplete():
+                self.prestart.observe_setup(message.seconds, self._worker.early)
+            case SetupRejected():
+                self.prestart.record_failure(directive, message.reason)
+                self._worker.killed = True  # So its exit is no failure of the generation.
+                actions.append(KillWorker())
             case Failure() if message.cause == "replay":
                 self._failure = message  # Kept for the whole launch, so that it is never lost.
             case _ if message.generation != directive.generation:
@@ -184,7 +194,10 @@ class AgentMachine:
         if not self._record_exit_failure(exit_code, step) and self._killed_import_count >= limit:
             message = f"worker process {describe_exit(exit_code)} while importing the job"
             self._load_error = self._load_error or message
-        self._worker = WorkerState(start_generation=self.directive.read_generation)
+        if self._worker.early and not (self._worker.killed or self._worker.assigned_generation):
+            self.prestart.record_failure(self.directive, f"it {describe_exit(exit_code)}")
+        early, self.prestart.standby = self.prestart.standby if successor else None, None
+        self._worker = WorkerState(start_generation=self.directive.read_generation, early=early)
         self._progress, self.standby_is_ready = Progress(), False
         return (
             self.handle_worker_message(now, successor) if successor else self._reconcile_state(now)
@@ -279,13 +292,19 @@ class AgentMachine:
         if worker.killed:
             return []
         is_unresponsive = self._is_worker_unresponsive(now) or self._is_import_overdue(now)
-        if worker.needs_replacement(directive, is_unresponsive) or self._start_reimport(now):
+        if (
+            worker.needs_replacement(directive, is_unresponsive)
+            or self._start_reimport(now)
+            or self._reject_early_worker(now)
+        ):
             worker.killed = True
             return [KillWorker()]
         if not worker.ready:
             return []
         if assignment := self._get_runnable_assignment():
             worker.assigned_generation = directive.generation
+        elif not (worker.early or worker.assigned_generation) and self._has_launch_environment():
+            worker.early = self.prestart.start_worker(now, directive)
         previous = worker.directive
         worker.directive = WorkerDirective(
             directive.generation,
@@ -301,8 +320,13 @@ class AgentMachine:
             listing_probes=directive.listing_probes,
             resharding=directive.resharding if assignment else None,
             is_resize_pending=directive.is_resize_pending,
+            forecast=worker.early.forecast if worker.early else None,
         )
         return [] if worker.directive == previous else [worker.directive]
+
+    def _reject_early_worker(self, now: float) -> bool:
+        early = None if self._worker.assigned_generation else self._worker.early
+        return early is not None and self.prestart.reject_worker(now, self.directive, early)
 
     def _start_reimport(self, now: float) -> bool:
         """Return whether to replace a worker that the launch refuses. Files may be restored."""
@@ -352,6 +376,8 @@ class AgentMachine:
     def _get_runnable_assignment(self) -> Assignment | None:
         assignment = self.directive.assignment
         if self.directive.is_last or (self._failure and not self._worker.assigned_generation):
+            return None
+        if self._worker.early and not self._worker.early.is_waiting:
             return None
         return assignment if self._has_launch_environment() else None
 
@@ -409,6 +435,7 @@ class AgentMachine:
             retries_import=self._retries_import(),
             suspended_seconds=self._get_suspended_seconds(now),
             memory=self.memory,
+            prestart=self.prestart.create_report(directive, self._worker.early),
             has_restored=bool(directive.assignment and buffers.restored),
         )
         return [Publish(report)]

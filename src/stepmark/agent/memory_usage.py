@@ -32,11 +32,18 @@ class MemoryUsage:
         self._report = MemoryReport(0, {})
 
     def measure_memory(
-        self, now: float, worker_pid: int, part_size: int, stepping_rank: int | None
+        self,
+        now: float,
+        worker_pid: int,
+        part_size: int,
+        stepping_rank: int | None,
+        prestarted_bytes: int = 0,
     ) -> MemoryReport:
         """stepping_rank is None unless the worker has completed a step.
 
         part_size is 0 before the first snapshot. The worker's memory is then its bound.
+        prestarted_bytes, of a standby's set-up, count as used but not toward the peak: the agent
+        frees them before a rank lacks memory.
         """
         rank, has_part_size = self._report.rank, self._report.has_part_size
         is_first_snapshot = stepping_rank is not None and part_size > 0 and not has_part_size
@@ -51,7 +58,7 @@ class MemoryUsage:
         peak_bytes = self._report.peak_bytes
         if stepping_rank is not None:
             self._worker_peak_bytes = max(self._worker_peak_bytes, _read_tree_peak(worker_pid))
-            self._other_peak_bytes = max(self._other_peak_bytes, other_bytes)
+            self._other_peak_bytes = max(self._other_peak_bytes, other_bytes - prestarted_bytes)
             full_buffer_bytes = len(self._buffers) * (part_size or self._worker_peak_bytes)
             peak_bytes = self._worker_peak_bytes + self._other_peak_bytes
             peak_bytes += max(buffer_bytes, full_buffer_bytes)

@@ -11,6 +11,8 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from stepmark.agent.actions import (
     AgentAction,
     CancelTransfer,
@@ -28,6 +30,8 @@ from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_reserve import MemoryReserve
 from stepmark.agent.memory_usage import MemoryUsage
 from stepmark.agent.pacing import UploadPacer
+from stepmark.agent.prestart import PrestartPolicy
+from stepmark.agent.prestart_memory import PrestartMemory
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.errors import CorruptionError
@@ -60,16 +64,21 @@ class AgentNode:
         assert config.memory
         self._index_descriptor = config.memory.index
         self._buffers = list(map(SharedBuffer, config.memory.buffers))
+        job = config.job
+        if is_extra_agent(config.name):  # It exists only while machines are short.
+            job = replace(job, prestart=False)
         self._machine = AgentMachine(
             info,
             config.job.failure_timeout,
             self._load_index(),
             config.job.speed_sample_seconds,
             extract_options(config.job),
+            PrestartPolicy(job),
         )
+        self._prestart_memory = PrestartMemory(self._machine.prestart)
         self._transfers = Transfers(config, self._buffers)
         self._workers = WorkerSupervisor(
-            config, tasks, self._handle_worker_message, self._handle_tick
+            config, tasks, self._handle_worker_message, self._handle_tick, self._machine.prestart
         )
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {
@@ -108,6 +117,7 @@ class AgentNode:
     def _handle_tick(self) -> None:
         progress, permit = self._workers.read_progress(), self._machine.directive.permit
         self._machine.standby_is_ready = self._workers.prepare_standby(self._machine.part_size)
+        self._manage_prestart()
         self._machine.file_list_requests = self._workers.answer_requests(self._machine.directive)
         if upload := self._running.get("upload"):
             self._machine.transferred_bytes = upload.total_bytes
@@ -125,11 +135,25 @@ class AgentNode:
         self._measure_memory(progress)
         self._execute_actions(self._machine.handle_tick(now, progress))
 
+    def _manage_prestart(self) -> None:
+        machine, workers = self._machine, self._workers
+        if not self._config.job.prestart:
+            return
+        sizes = workers.worker.read_private_bytes(), workers.read_prestarted_bytes()
+        self._prestart_memory.update_policy(time.monotonic(), machine.memory, *sizes)
+        workers.prestart_standby(machine.directive, machine.standby_is_ready)
+        while machine.prestart.discards:
+            workers.worker.log_message(f"prestart: discarded: {machine.prestart.discards.pop(0)}")
+
     def _measure_memory(self, progress: Progress) -> None:
         if self._memory:
             machine, pid = self._machine, self._workers.worker.process.pid
             machine.memory = self._memory.measure_memory(
-                time.monotonic(), pid, machine.part_size, machine.get_stepping_rank(progress)
+                time.monotonic(),
+                pid,
+                machine.part_size,
+                machine.get_stepping_rank(progress),
+                self._workers.read_prestarted_bytes(),
             )
 
     def _handle_event(self, event: Received | Disconnected) -> None:

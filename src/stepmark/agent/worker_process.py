@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -13,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from stepmark.protocol.file_lists import FileListReply, FileListRequest
-from stepmark.protocol.process import PYTHON_COMMAND
+from stepmark.protocol.process import PYTHON_COMMAND, list_children
 from stepmark.protocol.worker import WorkerDirective, WorkerLoaded, WorkerMessage, WorkerSetup
 from stepmark.system_calls import open_pidfd
 from stepmark.transport.streams import Channel
@@ -65,6 +66,23 @@ class WorkerProcess:
             self._log_name = f"rank-{message.assignment.rank}"
         if self._channel:
             self._channel.send(message)
+
+    def log_message(self, text: str) -> None:
+        """Add a line to the process's log, in a thread because the log's disk may be slow."""
+        threading.Thread(
+            target=self._write_lines, args=(f"{text}\n".encode(),), daemon=True
+        ).start()
+
+    def kill_tree(self) -> None:
+        """Its descendants would otherwise run until the agent's next worker exits."""
+        pids = [self.process.pid] if self.process.poll() is None else []
+        for pid in pids:
+            with suppress(OSError):
+                os.kill(pid, signal.SIGSTOP)
+                pids += list_children(pid)
+        for pid in pids:
+            with suppress(OSError):
+                os.kill(pid, signal.SIGKILL)
 
     def read_private_bytes(self) -> int:
         """Return the resident memory, without files and shared buffers."""

@@ -3,6 +3,7 @@
 import signal
 from dataclasses import dataclass, field
 
+from stepmark.agent.prestart import EarlyStart
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.worker import WorkerDirective
 
@@ -17,6 +18,8 @@ class WorkerState:
     start_time: float | None = None
     load_time: float | None = None
     """When its import ended, also with an error."""
+    early: EarlyStart | None = None
+    """Set if it has called the job's function before its assignment."""
     directive: WorkerDirective = field(default_factory=WorkerDirective)
 
     def is_fenced(self, directive: AgentDirective) -> bool:

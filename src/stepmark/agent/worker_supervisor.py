@@ -1,4 +1,7 @@
-"""Keeps one worker process, and a standby that has imported the job and replaces it."""
+"""Keeps one worker process, and a standby that has imported the job and replaces it.
+
+Under --prestart, the standby also runs the job's set-up.
+"""
 
 import asyncio
 import os
@@ -8,12 +11,15 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from stepmark.agent.file_lists import FileListRelay
+from stepmark.agent.prestart import MEMORY_ERROR, PrestartPolicy
 from stepmark.agent.worker_process import WorkerProcess
+from stepmark.agent.worker_state import describe_exit
 from stepmark.backoff import compute_backoff_seconds
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.descendants import kill_processes
 from stepmark.protocol.file_lists import FileListRequest
+from stepmark.protocol.prestart import SetupComplete, SetupRejected
 from stepmark.protocol.process import adopt_orphans, is_suspended, list_children
 from stepmark.protocol.progress import Progress
 from stepmark.protocol.progress_page import ProgressPage
@@ -33,12 +39,17 @@ class WorkerSupervisor:
         tasks: asyncio.TaskGroup,
         handle_message: Callable[[WorkerMessage], None],
         handle_request: Callable[[], None],
+        prestart: PrestartPolicy,
     ) -> None:
         """handle_request must call answer_requests."""
         adopt_orphans()
         self._tasks = tasks
         self._handle_message = handle_message
         self._handle_request = handle_request
+        self._prestart = prestart
+        self._standby_error = ""
+        self._imported_bytes = 0
+        """Of the standby, when it was prestarted."""
         self._relay = FileListRelay[WorkerProcess]()
         self._page = ProgressPage(create_memory_file("stepmark-progress"))
         self._page.set_activity(0, "idle")
@@ -74,7 +85,7 @@ class WorkerSupervisor:
     def prepare_standby(self, buffer_size: int) -> bool:
         """Start a standby when it is due, and have it map the buffers. Return if it is ready."""
         standby, now = self._standby, time.monotonic()
-        if standby and standby.exit_code.done() and standby.loaded:
+        if standby and standby.exit_code.done() and standby.loaded and not self._prestart.standby:
             self._standby = standby = self._standby_time = None
         if standby is None and self._page.read().activity == "stepping":
             self._standby_time = self._standby_time or now + STANDBY_DELAY_SECONDS
@@ -85,8 +96,33 @@ class WorkerSupervisor:
         capacity = sum(os.fstat(descriptor).st_size for descriptor in self._setup.memory.buffers)
         if buffer_size + capacity > self._standby_buffer_size:
             self._standby_buffer_size = buffer_size + capacity
-            standby.send(WorkerDirective(spare_buffer_size=buffer_size))
+            forecast = self._prestart.standby.forecast if self._prestart.standby else None
+            standby.send(WorkerDirective(spare_buffer_size=buffer_size, forecast=forecast))
         return True
+
+    def prestart_standby(self, directive: AgentDirective, is_ready: bool) -> None:
+        """Start or end the standby's set-up. is_ready is the last result of prepare_standby."""
+        standby, policy = self._standby, self._prestart
+        if standby is None:
+            return
+        if policy.standby is None:
+            if is_ready and (forecast := policy.start_standby(time.monotonic(), directive)):
+                self._imported_bytes = standby.read_private_bytes()
+                standby.send(WorkerDirective(forecast=forecast))
+            return
+        reason = self._standby_error or (MEMORY_ERROR if policy.is_memory_short else "")
+        if standby.exit_code.done():
+            reason = reason or f"it {describe_exit(standby.exit_code.result())}"
+        if reason:
+            policy.drop_standby(directive, reason)
+            standby.kill_tree()
+            self._standby, self._standby_time, self._standby_error = None, None, ""
+
+    def read_prestarted_bytes(self) -> int:
+        """Return the memory that ending the standby's set-up would free."""
+        if not (self._standby and self._prestart.standby):
+            return 0
+        return max(0, self._standby.read_private_bytes() - self._imported_bytes)
 
     def answer_requests(self, directive: AgentDirective) -> tuple[FileListRequest, ...]:
         """Return the requests for file lists that wait for a later directive."""
@@ -114,6 +150,10 @@ class WorkerSupervisor:
             self._handle_request()
         elif sender is self.worker:
             self._handle_message(message)
+        elif sender is self._standby and isinstance(message, SetupComplete):
+            self._prestart.observe_setup(message.seconds, self._prestart.standby)
+        elif sender is self._standby and isinstance(message, SetupRejected):
+            self._standby_error = message.reason
 
     def _is_unusable(self, standby: WorkerProcess) -> bool:
         """Whether its import failed or differs from the worker's, which a new import need not.
@@ -127,10 +167,11 @@ class WorkerSupervisor:
 
     def _promote_standby(self) -> WorkerProcess | None:
         standby, self._standby, self._standby_time = self._standby, None, None
+        error, self._standby_error = self._standby_error, ""
         if standby is None or standby.process.poll() is not None:
             return None
-        if self._is_unusable(standby):
-            standby.process.kill()
+        if error or self._is_unusable(standby):
+            standby.kill_tree()
             return None
         standby.process.send_signal(signal.SIGCONT)
         return standby

@@ -19,9 +19,10 @@ from stepmark.cli.streams import (
     write_line,
     write_line_without_timeout,
 )
-from stepmark.protocol.control import JobStatus, RankTimes, TimeProfile
+from stepmark.protocol.control import JobStatus, PrestartStatus, RankTimes, TimeProfile
 from stepmark.protocol.lost_variables import describe_lost_variables
-from stepmark.protocol.text import MAX_LISTED_NAMES, join_names
+from stepmark.protocol.prestart import NOTABLE_SETUP_SECONDS
+from stepmark.protocol.text import MAX_LISTED_NAMES, format_count, join_names
 from stepmark.quorum.record import LostVariable
 
 PLAIN_LINE_SECONDS = 2.0
@@ -70,6 +71,19 @@ def format_launch_warnings(status: JobStatus) -> list[str]:
     elif status.archive and status.archive.named_code:
         lines.append(format_named_code(status.archive.named_code))
     return list(map(escape_controls, lines))
+
+
+def format_prestart(status: PrestartStatus) -> list[str]:
+    seconds = format_seconds(status.setup_seconds)
+    if not status.agent_count:
+        line = f"set-up: {seconds}; --prestart would save up to that in each recovery"
+        return [line] if status.setup_seconds >= NOTABLE_SETUP_SECONDS else []
+    agents = format_count(status.agent_count, "agent")
+    errors = list(status.errors.items())[:MAX_LISTED_NAMES]
+    return [
+        f"set-up: {seconds}; prestarted on {status.ready_count} of {agents}",
+        *(f"warning: {name} has no prestarted process: {text}" for name, text in errors),
+    ]
 
 
 def format_named_code(names: Iterable[str]) -> str:

@@ -16,6 +16,7 @@ from stepmark.cli.display import (
     format_failures,
     format_launch_warnings,
     format_lost_variables,
+    format_prestart,
     format_profile,
     format_status_line,
     format_unsaved_variables,
@@ -104,6 +105,7 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
     if errors := {node.name: node.disk_error for node in status.nodes if node.disk_error}:
         lines.append(f"disks: {describe_disk_errors(errors)}")
     lines += format_launch_warnings(status)
+    lines += format_prestart(status.prestart)
     lines += format_failures(status)
     if status.profile:
         lines += format_profile(status.profile)

@@ -118,6 +118,14 @@ def create_job_config(
     trial_restore_seconds: Annotated[
         float | None, create_positive_option("When the trial restore starts.", TUNING)
     ] = DEFAULTS.trial_restore_seconds,
+    prestart: Annotated[
+        bool,
+        Option(
+            "--prestart",
+            help="Run the job's set-up in standbys and spares, before a failure needs them.",
+            rich_help_panel=FAILURES,
+        ),
+    ] = False,
     continue_after: Annotated[
         int | None,
         Option(
@@ -266,6 +274,7 @@ def create_job_config(
         accept_global_local_rank=accept_global_local_rank,
         replay_check=replay_check,
         trial_restore_seconds=trial_restore_seconds if trial_restore else None,
+        prestart=prestart,
         continue_after=continue_after,
         data_fragments=data_fragments,
         parity_fragments=parity_fragments,

@@ -260,6 +260,9 @@ def check_job(
         Path | None,
         Option("--dir", file_okay=False, help="Keep the runs here. Default: delete them."),
     ] = None,
+    prestart: Annotated[
+        bool, Option("--prestart", help="Recover from the faults with prestarted processes.")
+    ] = False,
 ) -> None:
     """Run a job without and with injected faults, and report the first difference."""
     import tempfile
@@ -268,7 +271,7 @@ def check_job(
 
     if directory and directory.exists() and any(directory.iterdir()):
         raise UsageError(f"--dir {directory} is not empty")
-    job = JobConfig(target=target, args=tuple(args or ()), workers=workers)
+    job = JobConfig(target=target, args=tuple(args or ()), workers=workers, prestart=prestart)
     with ExitStack() as resources:
         if directory is None:
             directory = Path(

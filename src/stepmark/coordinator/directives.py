@@ -1,7 +1,7 @@
 """Builds each agent's directive, and sends it until the agent reports it."""
 
 import dataclasses
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cache
 from itertools import chain
@@ -27,6 +27,7 @@ from stepmark.protocol.agent import (
     SharingPlan,
 )
 from stepmark.protocol.launch import LaunchRequirements
+from stepmark.protocol.prestart import JobOutlook, select_input_versions
 from stepmark.quorum.file_lists import FileList
 from stepmark.quorum.record import ControlRecord, SharedContent, StoredObject
 from stepmark.transport.sockets import Address
@@ -152,6 +153,7 @@ class Directives:
             if key in file_lists:
                 requested.setdefault(process_id, dict(digests))[key] = file_lists[key]
         directives, agents = {}, self._list_agents(inputs.record)
+        outlook = _build_outlook(inputs.record, agents.values())
         stride = -(-len(process_ids) // MAX_SEQUENCE_RECEIVERS)
         for index, process_id in enumerate(process_ids):
             report = agents[process_id]
@@ -165,6 +167,7 @@ class Directives:
                 restores.get(process_id),
                 requirements,
                 requested.get(process_id, digests),
+                outlook,
             )
             if built.assignment and reshardings and process_id in inputs.restores:
                 built = replace(built, resharding=reshardings[built.assignment.rank])
@@ -192,6 +195,11 @@ class Directives:
                 return kept
         self._send_times[process_id] = float("-inf")
         return replace(built, sequence=self._sequence)
+
+
+def _build_outlook(record: ControlRecord, reports: Iterable[AgentReport]) -> JobOutlook:
+    versions = select_input_versions(record.index.input_fingerprint if record.checkpoints else None)
+    return JobOutlook(versions, round(max((r.prestart.setup_seconds for r in reports), default=0)))
 
 
 def _get_placements(directive: AgentDirective) -> tuple[object, ...]:
@@ -265,6 +273,7 @@ def _build_directive(
     restore: Restore | None,
     requirements: LaunchRequirements | None,
     file_lists: dict[str, FileList],
+    outlook: JobOutlook,
 ) -> AgentDirective:
     record, storage = inputs.record, inputs.storage
     assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
@@ -307,5 +316,6 @@ def _build_directive(
         next_permit=inputs.next_permit if assignment else None,
         requirements=requirements,
         file_lists=file_lists,
+        outlook=outlook,
         launch_generation=record.launch.first_generation if inputs.assignments else 0,
     )

@@ -302,7 +302,10 @@ class RankGroup:
             self._history.record_recovery(now - self._start_time)
             self._start_time = self._event_time = now
             self.checkpoints.handle_ranks_restored(now)
-            self._context.log_event("running", step=self._start_step)
+            setups = [r.prestart.setup_seconds for r in self.reports if not r.prestart.is_enabled]
+            seconds = max(setups, default=0.0)
+            fields = {"setup_seconds": seconds} if seconds else {}
+            self._context.log_event("running", step=self._start_step, **fields)
         elif now - self._event_time >= PROGRESS_EVENT_SECONDS:
             self._event_time = now
             self._context.log_event("progress", step=self.step, step_count=self.step_count)

@@ -9,13 +9,14 @@ from stepmark.coordinator.scheduling.launches import list_finished_launchers, li
 from stepmark.coordinator.scheduling.requirements import list_refusals
 from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.config import Role
-from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfile
+from stepmark.protocol.control import JobState, JobStatus, NodeStatus, PrestartStatus, TimeProfile
 from stepmark.protocol.text import format_count, get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.redundancy import compute_quorum_redundancy
 
 REPORTED_FAILURE_COUNT = 3
+MAX_PRESTART_ERRORS = 16
 THROTTLED_MESSAGE = (
     "steps wait for a checkpoint, because a rank has too much uncommitted output or too many steps"
 )
@@ -58,11 +59,26 @@ def add_leader_status(
         fragments_per_domain=leader.storage.tolerance.fragments_per_domain,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         refused_spares=_describe_refused_spares(context, leader),
+        prestart=_describe_prestart(context),
         is_evacuating=leader.rewrites.is_evacuating and status.has_quorum,
         released_launchers=leader.evacuation.released_launchers,
         extra_agents=leader.formation.packing.agent_names,
         drain_error=_describe_drain_error(context, leader),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
+    )
+
+
+def _describe_prestart(context: CoordinatorContext) -> PrestartStatus:
+    reports = context.registry.agents.values()
+    enabled = {
+        report.info.name: report.prestart for report in reports if report.prestart.is_enabled
+    }
+    errors = [(name, each.error) for name, each in enabled.items() if each.error]
+    return PrestartStatus(
+        max((report.prestart.setup_seconds for report in reports), default=0.0),
+        len(enabled),
+        sum(each.is_ready for each in enabled.values()),
+        dict(errors[:MAX_PRESTART_ERRORS]),
     )
 
 

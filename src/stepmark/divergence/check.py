@@ -32,6 +32,11 @@ _DIVERGED = (
     "DIVERGED: the run with faults differs, while two runs without faults agree. Something that "
     "changes between steps is missing from `state`."
 )
+_PRESTART_ADVICE = (
+    "If the check passes without --prestart, the set-up changes something that the running job "
+    "reads, or reads something that changes."
+)
+_NOT_PRESTARTED = "NOT PRESTARTED: the bits agree, but a prestarted process was discarded."
 _REFUSED = "REFUSED: a resume would lose variables that are neither in `state` nor declared."
 
 
@@ -95,7 +100,10 @@ class JobCheck:
                 reference, run_dir, self._run_without_faults(run_dir)
             ):
                 return CheckResult(False, [_NOT_DETERMINISTIC, variation])
-            return CheckResult(False, [*lines, _DIVERGED, difference])
+            advice = [_PRESTART_ADVICE] if self.job.prestart else []
+            return CheckResult(False, [*lines, _DIVERGED, *advice, difference])
+        if run.prestart.errors:
+            return CheckResult(False, [*lines, _NOT_PRESTARTED, *sorted(run.prestart.errors)])
         restore_count = sum(step > 0 for step in restored.values())
         run_dirs = [self._reference_dir, run_dir]
         compared_count = count_common_steps(run_dirs, self.job.workers, step_count)
@@ -112,7 +120,7 @@ class JobCheck:
         return CheckResult(True, [*lines, summary])
 
     def _run_without_faults(self, run_dir: Path) -> JobStatus:
-        job = replace(self.job, restart_limit=1)
+        job = replace(self.job, restart_limit=1, prestart=False)
         status = CheckedRun(run_dir, job, self.step_limit, self.observer).run_job()
         if status.state == "failed" and not _find_refusal(status):
             raise StepmarkError(f"the job fails without faults: {status.message}")

@@ -32,6 +32,10 @@ class FaultPlan(msgspec.Struct, frozen=True):
     directory: str
     faults: tuple[PlannedFault, ...]
 
+    def get_prestart_path(self, generation: int) -> Path:
+        """The command creates it once the generation's early processes have ended their set-up."""
+        return Path(self.directory) / f"prestarted-{generation}"
+
     def get_marker_path(self, fault: PlannedFault) -> Path:
         """The file is created when the fault fires. It then gets the step of the restore."""
         return Path(self.directory) / f"fault-{fault.kill_step}"

@@ -9,6 +9,8 @@ from stepmark.divergence.faults import FaultPlan, PlannedFault
 from stepmark.worker.session import Session
 from stepmark.worker.worker import Worker, get_session
 
+POLL_SECONDS = 0.05
+
 
 def add_faults(function: Callable[[Worker], object], plan: FaultPlan) -> Callable[[Worker], object]:
     def run_with_faults(worker: Worker) -> object:
@@ -48,6 +50,8 @@ def _schedule_checkpoint(session: Session) -> None:
 def _fire_fault(session: Session, plan: FaultPlan, fault: PlannedFault) -> None:
     if session.machine.pending:
         session.wait_until(session.machine.is_resolved)
+    while session.config.job.prestart and not plan.get_prestart_path(session.generation).exists():
+        session.wait_until(lambda _: False, POLL_SECONDS)
     plan.get_marker_path(fault).touch()
     if fault.kind == "rank":
         os.killpg(0, signal.SIGKILL)  # This worker and its agent.

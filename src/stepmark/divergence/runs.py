@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stepmark.divergence.faults import PLAN_VARIABLE, FaultPlan, PlannedFault
+from stepmark.divergence.prestart import PrestartObserver
 from stepmark.divergence.traces import count_steps, terminate_torn_lines
 from stepmark.errors import StepmarkError
 from stepmark.launch.launcher import Observer, run_launch
@@ -40,6 +41,7 @@ class CheckedRun:
         self._job = replace(job, target=FAULTY_TARGET) if faults else job
         self._step_limit = step_limit
         self._observer = observer
+        self.prestart = PrestartObserver(self.plan, job)
         self._has_requested_stop = False
         self._pending_job_faults = [fault for fault in faults if fault.kind == "job"]
 
@@ -58,6 +60,7 @@ class CheckedRun:
 
     def show_status(self, status: JobStatus) -> None:
         self._observer.show_status(status)
+        self.prestart.observe_status(status)
         fired = self.plan.list_fired_faults()
         if self._pending_job_faults and self._pending_job_faults[0] in fired:
             del self._pending_job_faults[0]

@@ -10,8 +10,9 @@ from importlib.resources import files
 from rich import filesize
 
 from stepmark.monitoring.chart import draw_timeline
+from stepmark.protocol.prestart import NOTABLE_SETUP_SECONDS
 from stepmark.protocol.text import format_count
-from stepmark.protocol.timeline import STARTUP, Interruption, Losses, Timeline
+from stepmark.protocol.timeline import OUTAGE, RELAUNCH, STARTUP, Interruption, Losses, Timeline
 
 MAX_LISTED_INTERRUPTIONS = 100
 MAX_LISTED_ABORT_REASONS = 10
@@ -40,7 +41,7 @@ def render_report(
     sections = {
         "Timeline": draw_timeline(timeline)
         + "<p>No steps ran in the shaded periods. Downtime between launches is left out.</p>",
-        "Lost time by cause": _render_losses(timeline),
+        "Lost time by cause": _render_losses(timeline) + _render_setup(timeline),
         "Failed machines": _render_machines(timeline, dead_machines),
         "Where the time goes": _render_delays(timeline) + _render_profile(timeline),
         "Checkpoints": _render_checkpoints(timeline),
@@ -94,6 +95,20 @@ def _render_losses(timeline: Timeline) -> str:
         f"<p>Not counted as lost: {_format_seconds(timeline.useful_seconds)} of useful steps, "
         f"{_format_seconds(startup.get_lost_seconds())} of startup, and "
         f"{_format_seconds(timeline.downtime_seconds)} of downtime between launches.</p>"
+    )
+
+
+def _render_setup(timeline: Timeline) -> str:
+    if timeline.setup_seconds < NOTABLE_SETUP_SECONDS:
+        return ""
+    seconds = sum(
+        min(losses.recovery_seconds, losses.count * timeline.setup_seconds)
+        for cause, losses in timeline.losses_by_cause.items()
+        if cause not in (STARTUP, RELAUNCH, OUTAGE)
+    )
+    return (
+        f"<p>Each recovery repeats {_format_seconds(timeline.setup_seconds)} of set-up. "
+        f"<code>--prestart</code> would have saved up to {_format_seconds(seconds)}.</p>"
     )
 
 

@@ -17,6 +17,7 @@ from stepmark.protocol.archive import (
 from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.packing import MemoryReport
+from stepmark.protocol.prestart import JobOutlook, PrestartReport
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
 from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
 from stepmark.quorum.launch_options import LaunchOptions
@@ -232,6 +233,7 @@ class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True):
     """No step may run, because the job's worker count is not yet that of the assignment."""
     keeps_placements: bool = False
     """The placements are left out, because a directive that the agent has reported had them."""
+    outlook: JobOutlook = JobOutlook()
 
     def restore_placements(self, previous: "AgentDirective") -> "AgentDirective":
         if not self.keeps_placements:
@@ -415,6 +417,7 @@ class AgentReport(Struct, frozen=True, tag=True, omit_defaults=True):
     """Why the download of the part is being retried."""
     suspended_seconds: float = math.inf
     """If progress.suspended, the part of stalled_seconds since the worker was last seen to run."""
+    prestart: PrestartReport = PrestartReport()
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

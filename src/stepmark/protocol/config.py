@@ -89,6 +89,12 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     background_copy: bool = True
     pack_ranks: bool = True
     """Whether this machine may start extra agents. See journal/packed-ranks.md."""
+    prestart: bool = False
+    """Standbys and spares run the job's set-up in advance, which takes it out of each recovery. It
+    is off because each rank then holds its initial state twice, and because that code runs beside
+    the job: turn it on if the set-up takes more than a few seconds, and changes nothing that the
+    running job reads. See journal/prestart.md.
+    """
     speed_sample_seconds: float = SPEED_SAMPLE_SECONDS
     """It has no option. The simulator shortens it, as it does the steps."""
     scrub_seconds: float = 600.0

@@ -132,6 +132,17 @@ class ArchiveStatus(Struct, frozen=True):
         )
 
 
+class PrestartStatus(Struct, frozen=True):
+    setup_seconds: float = 0.0
+    """The longest time before a rank's first collective. --prestart takes it out of a recovery."""
+    agent_count: int = 0
+    """Of the agents that have --prestart."""
+    ready_count: int = 0
+    """Of those whose standby or spare has run the set-up as far as it can."""
+    errors: dict[str, str] = field(default_factory=dict)
+    """By agent: why it has no such process in this generation. At most 16 are listed."""
+
+
 class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """docs/commands.md describes the fields."""
 
@@ -188,6 +199,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     skipped_milestone_count: int = 0
     refused_spares: dict[str, str] = field(default_factory=dict)
     """Why each of these agents cannot take a rank."""
+    prestart: PrestartStatus = field(default_factory=PrestartStatus)
     ended_launch_ids: tuple[int, ...] = ()
     """After an outcome: the launchers whose live coordinators would not start the job again."""
     job_id: int = 0

@@ -32,6 +32,7 @@ class Event(msgspec.Struct, frozen=True):
     profile: TimeProfile | None = None
     moves: tuple[Move, ...] = ()
     detection_seconds: Seconds = 0.0
+    setup_seconds: Seconds = 0.0
     cause: str = ""
     error_type: str = ""
     machines: tuple[str, ...] = ()

@@ -64,9 +64,9 @@ def close_in_forked_children(descriptor: int) -> None:
     os.register_at_fork(after_in_child=replace_descriptor)
 
 
-def adopt_orphans() -> None:
+def adopt_orphans(is_enabled: bool = True) -> None:
     """Become the parent of each descendant whose parent exits."""
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, int(is_enabled))
 
 
 def list_children(pid: int) -> list[int]:

@@ -125,6 +125,8 @@ class Timeline(Struct):
     """Of the last profile that has them, the slowest first."""
     delay_seconds: dict[tuple[str, int], float] = field(default_factory=dict)
     """By machine and rank, how long the median rank waited while that one was the slowest."""
+    setup_seconds: float = 0.0
+    """What --prestart would save in each recovery. 0 if the last generation had that option."""
     builder_state: BuilderState = field(default_factory=BuilderState)
 
     @property

@@ -156,6 +156,7 @@ class TimelineBuilder:
             case "assignment":
                 timeline.workers = event.workers
             case "running":
+                timeline.setup_seconds = event.setup_seconds
                 self._record_resume(event.step)
             case "progress":
                 self._add_point(time, event.step)

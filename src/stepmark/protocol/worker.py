@@ -14,6 +14,7 @@ from stepmark.protocol.agent import (
 )
 from stepmark.protocol.config import AgentMemory, NodeConfig
 from stepmark.protocol.file_lists import FirstInput, SpareListing
+from stepmark.protocol.prestart import Forecast, SetupComplete, SetupRejected
 from stepmark.quorum.file_lists import ListingProbe
 
 
@@ -56,6 +57,8 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     listing_probes: tuple[ListingProbe, ...] = ()
     resharding: Resharding | None = None
     is_resize_pending: bool = False
+    forecast: Forecast | None = None
+    """Without an assignment, it lets the process call the job's function at once."""
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):
@@ -97,4 +100,6 @@ WorkerMessage = (
     | SpareListing
     | FirstInput
     | ProgressMessage
+    | SetupComplete
+    | SetupRejected
 )

@@ -1,6 +1,6 @@
 """Entry point of the worker process. Its only argument is the descriptor of the agent's socket.
 
-The process imports the job, waits for an assignment, and runs that one generation.
+The process imports the job, waits for an assignment or a forecast, and runs one generation.
 """
 
 import faulthandler
@@ -22,30 +22,22 @@ import numpy  # noqa: F401
 import msgspec
 
 from stepmark.data.generator_setters import observe_setters
-from stepmark.data.index.contexts import begin_job_import, confirm_imported_indexes
-from stepmark.data.order.sampler_version import select_sampler_version
-from stepmark.data.rules import select_rules_version
-from stepmark.errors import DataError, StepmarkError
+from stepmark.data.index.contexts import begin_job_import
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
-from stepmark.protocol.agent import Failure
 from stepmark.protocol.process import bind_to_parent, close_in_forked_children
-from stepmark.protocol.progress import NOT_WAITING
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
-from stepmark.worker.error_text import describe_error, is_usage_exit, locate_error
+from stepmark.worker.error_text import describe_error
 from stepmark.worker.file_lists import LaunchFileLists
 from stepmark.worker.finalization import finalize_globals_at_exit
 from stepmark.worker.program import Program
 from stepmark.worker.rank_variables import (
     explain_missing_group,
-    forbid_local_rank_reads,
     forbid_rank_reads,
-    set_rank,
 )
-from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import Session, get_cache_directory
-from stepmark.worker.store_outages import start_outage_reports
+from stepmark.worker.startup import Startup
 from stepmark.worker.termination import call_job_function, observe_signal_handlers
 from stepmark.worker.worker import run_function
 
@@ -92,10 +84,11 @@ def main() -> None:
         return
     # CPU time, because the first start competes with every other node of the machine.
     link.send(WorkerLoaded(program.environment, load_seconds=time.process_time()))
-    directive = link.wait_until(lambda directive: directive.assignment)
-    if directive.assignment is None:
+    directive = link.wait_until(lambda directive: directive.assignment or directive.forecast)
+    if not (directive.assignment or directive.forecast):
         os._exit(0)  # The job's exit handlers would see the initial state.
-    _run_generation(Session(setup, link, buffers, directive, program, file_lists))
+    create_session = partial(Session, setup, link, buffers, program=program, file_lists=file_lists)
+    _run_generation(Startup(setup.config, link, directive, create_session), program, link)
     finalize_globals_at_exit()
 
 
@@ -111,48 +104,17 @@ def _freeze_loaded_objects() -> Iterator[None]:
         gc.set_threshold(*thresholds)
 
 
-def _run_generation(session: Session) -> None:
+def _run_generation(startup: Startup, program: Program, link: AgentLink) -> None:
     """Return when the job ends. If another generation starts instead, the process is killed."""
-    config, is_distributed = session.config, session.assignment.world_size > 1
-    set_rank(session.assignment.rank, is_distributed)
-    if is_distributed and config.machine != config.name and not config.job.accept_global_local_rank:
-        forbid_local_rank_reads()
-    with session.cleanup:
-        session.set_activity("starting")
+    with startup.cleanup:
         try:
-            start_outage_reports(session)
-            is_resume = session.assignment.start_step is not None
-            saved_fingerprint = session.assignment.input_fingerprint if is_resume else None
-            select_sampler_version(saved_fingerprint)
-            select_rules_version(saved_fingerprint)
-            confirm_imported_indexes(session.index_exchange)
+            startup.prepare_process()
             with explain_missing_group():
-                run_function(partial(call_job_function, session.program.function), session)
+                run_function(partial(call_job_function, program.function), startup)
         except BaseException as error:
-            if not session.is_fenced():
-                session.link.send(_create_failure(session, error))
+            startup.report_error(error)
         else:
-            session.set_activity("returned")
-            session.link.send(ProgressMessage())
+            startup.get_session().set_activity("returned")
+            link.send(ProgressMessage())
         # The exchange stays open until the coordinator has acted, or peers would report first.
-        session.link.wait_until(lambda _: False)
-
-
-def _create_failure(session: Session, error: BaseException) -> Failure:
-    generation, step, message = session.generation, session.step, describe_error(error)
-    if isinstance(error, StepReplayError):
-        origin = session.assignment.rank if error.is_origin else NOT_WAITING
-        return Failure(generation, "replay", step, str(error), origin)
-    error_type = type(error).__name__
-    if isinstance(error, DataError):
-        origin = NOT_WAITING if error.is_from_peer else session.assignment.rank
-        if not error.is_from_peer:  # While the job waits for a spare, nothing else names the file.
-            print(message, file=sys.stderr)
-        fingerprint = session.input_fingerprint
-        return Failure(generation, "input", step, message, origin, error_type, fingerprint)
-    is_starting = session.page.read().activity == "starting"
-    if isinstance(error, StepmarkError) or (is_starting and is_usage_exit(error)):
-        return Failure(generation, "fatal", step, message, error_type=error_type)
-    print(message, file=sys.stderr)
-    location = locate_error(error)
-    return Failure(generation, "exception", step, message, error_type=error_type, location=location)
+        link.wait_until(lambda _: False)

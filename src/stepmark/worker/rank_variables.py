@@ -7,7 +7,7 @@ between machines and its results must not change. See journal/rank-variables.md.
 import os
 import sys
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -18,6 +18,8 @@ _RANK_NAMES = ("RANK", "LOCAL_RANK", "ROLE_RANK")
 _SIZE_NAMES = ("WORLD_SIZE", "LOCAL_WORLD_SIZE", "ROLE_WORLD_SIZE")
 _CONSTANTS = {"GROUP_RANK": "0", "GROUP_WORLD_SIZE": "1", "ROLE_NAME": "default"}
 _RENDEZVOUS_NAMES = ("MASTER_ADDR", "MASTER_PORT")
+_DEFERRED_RANK = "unassigned"
+"""Native code that parses it fails, where it would take a default for a missing variable."""
 _GROUP_ADVICE = (
     "in the job's function, call stepmark.integrations.torch.init_process_group(worker) in place "
     "of torch.distributed.init_process_group, and before Accelerator() or TrainingArguments()"
@@ -97,6 +99,28 @@ def set_rank(rank: int, is_distributed: bool) -> None:
     os.environ.update(dict.fromkeys(_RANK_NAMES, str(rank)))
     if not is_distributed:
         del os.environ["LOCAL_RANK"]
+
+
+def defer_rank(wait_for_rank: Callable[[], object]) -> None:
+    """Make each read of a rank's value call wait_for_rank, until resolve_deferred_rank."""
+    os.environ.update(dict.fromkeys(_RANK_NAMES, _DEFERRED_RANK))
+    environment_class: Any = type(os.environ)
+
+    class DeferredRankEnvironment(environment_class):  # type: ignore[misc]
+        def __getitem__(self, key: str) -> Any:
+            if (value := super().__getitem__(key)) != _DEFERRED_RANK or key not in _RANK_NAMES:
+                return value
+            wait_for_rank()
+            return super().__getitem__(key)
+
+    os.environ.__class__ = DeferredRankEnvironment
+
+
+def resolve_deferred_rank(rank: int) -> None:
+    """A value that the job has assigned meanwhile stays."""
+    for name in _RANK_NAMES:
+        if os.environb.get(name.encode()) == _DEFERRED_RANK.encode():
+            os.environ[name] = str(rank)
 
 
 @contextmanager

@@ -3,10 +3,10 @@
 from collections import ChainMap
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
+from functools import cached_property
 from typing import Any, TypeVar, cast, overload
 
 from stepmark.data.arguments import check_strings
-from stepmark.data.index.contexts import set_index_exchange
 from stepmark.data.rules import apply_rule
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
@@ -23,6 +23,7 @@ from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.resharding import ReshardingRules
 from stepmark.worker.session import Session
+from stepmark.worker.startup import Startup
 from stepmark.worker.step_loop import StepLoop
 from stepmark.worker.torch_settings import (
     copy_with_strides,
@@ -43,7 +44,8 @@ _LOOP_EXIT_ERROR = (
 class Worker:
     """One rank of a job in one generation. Any method raises Rollback once the job has stopped.
 
-    Call its methods from the thread that runs the job's function.
+    Call its methods from the thread that runs the job's function. Under `--prestart`, they and
+    `generation` block until the process has its generation, and so does `rank` in a spare.
 
     Attributes:
         rank: This worker's index, from 0.
@@ -52,14 +54,23 @@ class Worker:
         args: The strings after `--`, which are also `sys.argv[1:]`.
     """
 
-    def __init__(self, session: Session) -> None:
-        self.rank = session.assignment.rank
-        self.world_size = session.assignment.world_size
-        self.generation = session.generation
-        self.args = list(session.config.job.args)
-        self._session = session
+    def __init__(self, startup: Startup) -> None:
+        self.world_size = startup.forecast.world_size
+        self.args = list(startup.args)
+        self._startup = startup
         self._loop: StepLoop[Any] | None = None
-        set_index_exchange(session.index_exchange)
+
+    @cached_property
+    def rank(self) -> int:
+        return self._startup.get_rank()
+
+    @cached_property
+    def generation(self) -> int:
+        return self._session.generation
+
+    @property
+    def _session(self) -> Session:
+        return self._startup.get_session()
 
     @overload
     def steps(
@@ -263,9 +274,14 @@ def get_session(worker: Worker) -> Session:
     return worker._session
 
 
-def run_function(function: Callable[[Worker], object], session: Session) -> None:
+def get_startup(worker: Worker) -> Startup:
+    """Like get_session, but it does not make a prestarted process wait for its generation."""
+    return worker._startup
+
+
+def run_function(function: Callable[[Worker], object], startup: Startup) -> None:
     """Call the user's function, and return once it has returned on every rank."""
-    worker = Worker(session)
+    worker = Worker(startup)
     try:
         function(worker)
     except SystemExit as request:
@@ -275,15 +291,18 @@ def run_function(function: Callable[[Worker], object], session: Session) -> None
         raise
     except Exception as error:
         check_placeholder_error(error)
-        if isinstance(error, NameError) and worker._loop and session.assignment.start_step:
+        start_step = worker._loop and worker._session.assignment.start_step
+        if isinstance(error, NameError) and start_step:
             error.add_note(
-                f"This process resumed at step {session.assignment.start_step}, so a variable that "
+                f"This process resumed at step {start_step}, so a variable that "
                 "only an earlier step binds does not exist. Keep such a value in `state`."
             )
         raise
-    session.check_fence()
+    if startup.session:
+        startup.session.check_fence()
     if worker._loop is None:
         raise UsageError("the job's function returned without calling worker.steps()")
+    session = worker._session
     if session.machine.phase is not WorkerPhase.FINISHED:
         raise UsageError(_LOOP_EXIT_ERROR)
     session.run_barrier()

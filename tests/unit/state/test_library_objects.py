@@ -86,9 +86,9 @@ def process_group():
         future.set_result(result)
         return torch._C._distributed_c10d._create_work_from_future(future)
 
-    thread = SimpleNamespace(group=SimpleNamespace(rank=0, world_size=3), submit=submit)
+    thread = SimpleNamespace(submit=submit)
     dist.Backend.register_backend(
-        "local", lambda *_: module.FencedProcessGroup(thread), devices=["cpu"]
+        "local", lambda *_: module.FencedProcessGroup(3, lambda: 0, lambda: thread), devices=["cpu"]
     )
     dist.init_process_group("local", store=dist.HashStore(), rank=0, world_size=3)
     yield

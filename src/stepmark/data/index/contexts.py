@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
@@ -55,12 +56,13 @@ class _JobImport:
 
 _job_import: _JobImport | None = None
 wrapper_scope: ContextVar[WrapperScope | None] = ContextVar("wrapper_scope", default=None)
-_index_exchange: IndexExchange | None = None
+_get_index_exchange: Callable[[], IndexExchange] | None = None
+"""In a process that runs the set-up ahead, it blocks until the assignment."""
 
 
-def set_index_exchange(exchange: IndexExchange) -> None:
-    global _index_exchange
-    _index_exchange = exchange
+def set_index_exchange(get_exchange: Callable[[], IndexExchange]) -> None:
+    global _get_index_exchange
+    _get_index_exchange = get_exchange
 
 
 def begin_job_import(cache_directory: Path, file_lists: FileListStore) -> None:
@@ -69,19 +71,19 @@ def begin_job_import(cache_directory: Path, file_lists: FileListStore) -> None:
 
 
 def is_importing_job() -> bool:
-    return _job_import is not None and _index_exchange is None
+    return _job_import is not None and _get_index_exchange is None
 
 
 def has_launch_list(format_name: str, files: ShardFiles) -> bool:
     key = get_list_key(format_name, files)
-    return bool(_index_exchange and find_launch_list(_index_exchange.context, key))
+    return bool(_get_index_exchange and find_launch_list(_get_index_exchange().context, key))
 
 
 def open_outside_steps(format_name: str, files: ShardFiles, open_dataset: OpenDataset) -> None:
     """Like IndexExchange.open_dataset, but it also works in a process that has no rank."""
     cache_name, key = get_cache_name(format_name, files), get_list_key(format_name, files)
-    if _index_exchange:
-        _index_exchange.open_dataset(cache_name, open_dataset, key)
+    if _get_index_exchange:
+        _get_index_exchange().open_dataset(cache_name, open_dataset, key)
         return
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as path:
         context = InputContext(0, 1, Path(path), lambda value: [value], lambda *_: None)

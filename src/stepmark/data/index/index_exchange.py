@@ -26,7 +26,7 @@ OpenDataset = Callable[[InputContext], object]
 
 
 class IndexExchange:
-    """Create it in the thread that runs the job's function."""
+    """Create it in the thread that runs the job's function, or call set_owner."""
 
     def __init__(self, context: InputContext) -> None:
         self.context = context
@@ -36,6 +36,9 @@ class IndexExchange:
         self.is_open = True
         self.is_in_background = False
         """The job's thread continues during the pending rounds, so their waits do not block it."""
+
+    def set_owner(self, thread: threading.Thread) -> None:
+        self._owner = os.getpid(), thread.ident or 0
 
     def open_dataset(self, cache_name: str, open_dataset: OpenDataset, list_key: str = "") -> None:
         """Call open_dataset with a context of the ranks that pass the same `cache_name`."""

@@ -5,6 +5,7 @@ entry for each device of this process. An options object is valid only during th
 """
 
 import functools
+import threading
 from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
@@ -18,6 +19,17 @@ from stepmark.integrations.torch.collectives import TensorCollectives
 from stepmark.integrations.torch.point_to_point import PeerChannel
 
 BACKEND_NAME = "stepmark"
+
+
+def call_once(create_thread: Callable[[], CollectiveThread]) -> Callable[[], CollectiveThread]:
+    """Unlike with functools.cache alone, concurrent first calls get the same thread."""
+    lock, get_cached = threading.Lock(), functools.cache(create_thread)
+
+    def get_thread() -> CollectiveThread:
+        with lock:
+            return get_cached()
+
+    return get_thread
 
 
 def _get_operation(opts: Any) -> Any:
@@ -34,12 +46,15 @@ def _coalesce_calls(method: Any, calls: list[Any]) -> Callable[[TensorCollective
 
 @disable_compilation
 class FencedProcessGroup(dist.ProcessGroup):
-    def __init__(self, thread: CollectiveThread) -> None:
-        super().__init__(thread.group.rank, thread.group.world_size)  # type: ignore[call-arg]
-        self._thread, self._submit = thread, thread.submit
+    def __init__(
+        self, size: int, get_rank: Callable[[], int], get_thread: Callable[[], CollectiveThread]
+    ) -> None:
+        """In a prestarted process, both functions may block until it has its generation."""
+        super().__init__(get_rank(), size)  # type: ignore[call-arg]
+        self._get_rank, self._get_thread = get_rank, get_thread
         self._get_channel = functools.cache(
             lambda source, destination: PeerChannel(
-                thread.create_thread(
+                get_thread().create_thread(
                     f"{source}-{destination}", [source, destination], is_channel=True
                 )
             )
@@ -51,6 +66,9 @@ class FencedProcessGroup(dist.ProcessGroup):
     def _device_types(self) -> list[torch.device]:
         """Empty during the creation: PyTorch 2.16 would then look for a C++ backend to record."""
         return [torch.device("cpu")] if self in dist.distributed_c10d._world.pg_map else []
+
+    def getRank(self) -> int:
+        return self._get_rank()
 
     def getBackendName(self) -> str:
         return BACKEND_NAME
@@ -73,7 +91,9 @@ class FencedProcessGroup(dist.ProcessGroup):
         """Serve `dist.new_group` for any `backend`: another one has no store to find its peers."""
         if self.rank() not in ranks:
             return None
-        group = FencedProcessGroup(self._thread.create_thread(group_name, ranks))
+        rank = ranks.index(self.rank())
+        get_thread = call_once(lambda: self._get_thread().create_thread(group_name, ranks))
+        group = FencedProcessGroup(len(ranks), lambda: rank, get_thread)
         group.setGroupName(group_name)
         group.setGroupDesc(group_desc or "undefined")
         # PyTorch does this only for its own groups. It lets a list of ranks name the group.
@@ -155,6 +175,9 @@ class FencedProcessGroup(dist.ProcessGroup):
     def _get_backend(self, device: torch.device) -> Any:
         """From PyTorch 2.14, `batch_isend_irecv` asks a subclass for its backend too."""
         return SimpleNamespace(supports_coalescing=False, supports_splitting=False)
+
+    def _submit(self, *arguments: Any) -> dist.Work:
+        return self._get_thread().submit(*arguments)
 
     def _submit_all_gather(self, outputs: Any, inputs: Any, result: Any, opts: Any) -> dist.Work:
         calls = list(zip(outputs, inputs, strict=True))

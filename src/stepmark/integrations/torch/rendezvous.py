@@ -1,42 +1,56 @@
 """Creates the default process group of a worker process."""
 
+import sys
 from typing import Any
 
 import torch.distributed as dist
-from torch._C._distributed_c10d import HashStore
+from torch._C._distributed_c10d import HashStore, _set_global_rank
 from torch.nn.modules.module import register_module_module_registration_hook
 
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.collective_thread import CollectiveThread
-from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
+from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup, call_once
 from stepmark.state.torch.attributes import register_wrapper
 from stepmark.worker.rank_variables import set_rank
-from stepmark.worker.worker import Worker, get_session
+from stepmark.worker.worker import Worker, get_startup
 
 
 def init_process_group(worker: Worker) -> None:
     """Replace `torch.distributed.init_process_group`. Every rank calls it in the job's function.
 
     The group runs on the job's exchange, with its encryption, and opens no port of its own.
-    The call waits for no other rank: a group connects at its first collective.
+    The call waits for no other rank: a group connects at its first collective. Nor does it make a
+    prestarted process wait for its rank.
     """
-    session = get_session(worker)
+    startup = get_startup(worker)
     if dist.is_initialized():
         raise UsageError(
             "a default process group already exists; call "
             "stepmark.integrations.torch.init_process_group(worker) once, in place of "
             "torch.distributed.init_process_group"
         )
-    set_rank(worker.rank, is_distributed=True)
+    known_rank = startup.session.assignment.rank if startup.session else startup.forecast.rank
+    if known_rank is not None:
+        set_rank(known_rank, is_distributed=True)
+    is_initializing, excepthook = True, sys.excepthook
+
+    def get_rank() -> int:
+        """PyTorch reads it during the initialization, but keeps it only for its messages."""
+        return (known_rank or 0) if is_initializing else worker.rank
 
     def create_group(options: Any, _backend_options: object) -> FencedProcessGroup:
-        thread = CollectiveThread(session, f"torch/{options.group_id}", range(worker.world_size))
-        return FencedProcessGroup(thread)
+        name, members = f"torch/{options.group_id}", range(worker.world_size)
+        get_thread = call_once(lambda: CollectiveThread(startup.get_session(), name, members))
+        return FencedProcessGroup(worker.world_size, get_rank, get_thread)
 
     register_module_module_registration_hook(register_wrapper)
     dist.Backend.register_backend(BACKEND_NAME, create_group, extended_api=True, devices=["cpu"])
     # PyTorch requires a store, but nothing is exchanged through it.
     dist.init_process_group(
-        BACKEND_NAME, store=HashStore(), rank=worker.rank, world_size=worker.world_size
+        BACKEND_NAME, store=HashStore(), rank=get_rank(), world_size=worker.world_size
     )
-    session.cleanup.callback(lambda: dist.is_initialized() and dist.destroy_process_group())
+    is_initializing = False
+    if known_rank is None:
+        sys.excepthook = excepthook  # PyTorch's would name rank 0.
+        startup.call_with_session(lambda session: _set_global_rank(session.assignment.rank))
+    startup.cleanup.callback(lambda: dist.is_initialized() and dist.destroy_process_group())

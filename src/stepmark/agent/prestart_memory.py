@@ -1,0 +1,30 @@
+"""Tells the prestart policy whether the machine has the memory for an early process."""
+
+import math
+
+from stepmark.agent.memory_usage import SAMPLE_SECONDS, read_available_bytes
+from stepmark.agent.prestart import PrestartPolicy
+from stepmark.protocol.packing import MemoryReport
+
+RESERVED_BYTES = 256 << 20
+
+
+class PrestartMemory:
+    def __init__(self, policy: PrestartPolicy) -> None:
+        self._policy = policy
+        self._sample_time = -math.inf
+
+    def update_policy(
+        self, now: float, report: MemoryReport | None, worker_bytes: int, standby_bytes: int
+    ) -> None:
+        """standby_bytes is what the standby's set-up has allocated.
+
+        The rank's projected peak has precedence over it, and it may grow as large as the worker.
+        """
+        if now - self._sample_time < SAMPLE_SECONDS:
+            return
+        self._sample_time = now
+        growth_bytes = report.peak_bytes - (report.used_bytes - standby_bytes) if report else 0
+        free_bytes = min(read_available_bytes().values()) - max(0, growth_bytes) - RESERVED_BYTES
+        self._policy.is_memory_short = free_bytes < 0
+        self._policy.has_standby_memory = free_bytes >= worker_bytes

@@ -1,0 +1,47 @@
+"""Jobs for test_prestart.py. Arguments: a directory for markers, and the set-up's variant."""
+
+import os
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+
+STEP_COUNT = 12
+HELD_STEP = 6
+"""The loop waits in this step while the file `hold` exists."""
+
+
+def log_phase(worker, phase):
+    with Path(worker.args[0], "phases").open("a") as log:
+        log.write(f"{os.getpid()} {phase}\n")
+
+
+def hold_step(worker, step):
+    if step == HELD_STEP:
+        log_phase(worker, "held")
+        while os.path.exists(f"{worker.args[0]}/hold"):
+            time.sleep(0.02)
+
+
+def train(worker):
+    directory, variant = Path(worker.args[0]), worker.args[1]
+    log_phase(worker, "called")
+    (directory / "table").read_text()
+    log_phase(worker, "independent")
+    if variant == "environment":
+        rank = int(os.environ.get("RANK", 0))
+    elif variant == "program":
+        rank = int(subprocess.check_output(["printenv", "RANK"]))
+    else:
+        rank = worker.rank
+    if variant == "exclusive":
+        lock = socket.socket(socket.AF_UNIX)
+        lock.bind("\0" + f"{directory}/{rank}"[-100:])
+    log_phase(worker, "ranked")
+    state = {"sum": np.zeros(4)}
+    for step in worker.steps(state, range(STEP_COUNT)):
+        hold_step(worker, step)
+        state["sum"] = state["sum"] / 3 + worker.all_reduce(np.arange(4.0) * (rank + 1) + step)
+        worker.emit(f"{rank} {state['sum'].tobytes().hex()}\n".encode())

@@ -1,0 +1,115 @@
+"""The forecast's comparison, the memory of a prestarted standby, and what users are told."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from stepmark.agent import prestart_memory
+from stepmark.agent.memory_usage import MemoryUsage
+from stepmark.agent.prestart import NEW_JOB_VERSIONS, EarlyStart, PrestartPolicy
+from stepmark.agent.prestart_memory import PrestartMemory
+from stepmark.cli.display import format_prestart
+from stepmark.monitoring.report import render_report
+from stepmark.protocol.agent import Assignment
+from stepmark.protocol.config import JobConfig
+from stepmark.protocol.control import PrestartStatus
+from stepmark.protocol.events import Event
+from stepmark.protocol.packing import MemoryReport
+from stepmark.protocol.prestart import Forecast
+from stepmark.protocol.timeline_builder import build_timeline
+
+GIGABYTE = 10**9
+ASSIGNMENT = Assignment(1, 4, {}, 10, {}, {"dataset": "any", **NEW_JOB_VERSIONS})
+READING_SETUP = """
+import pathlib, subprocess, sys
+from stepmark.worker.early_reads import EarlyReads
+path, reads = pathlib.Path(sys.argv[1]), EarlyReads(lambda: None)
+{statement}
+subprocess.run(f"echo 2 >> {{path}}", shell=True)
+print(reads.find_changed_file())
+"""
+
+
+@pytest.mark.parametrize(
+    ("rank", "changes", "expected"),
+    [
+        (1, {}, None),
+        (None, {"rank": 3}, None),
+        (1, {"start_step": None, "input_fingerprint": {}}, None),
+        (1, {"rank": 3}, "rank 1"),
+        (None, {"world_size": 2}, "worker count 4"),
+        (None, {"input_fingerprint": {"sampler_version": "2"}}, "input rules"),
+    ],
+)
+def test_forecast_is_compared_with_the_assignment(rank, changes, expected):
+    early = EarlyStart(Forecast(rank, 4, None), 0.0)
+    mismatch = early.describe_mismatch(replace(ASSIGNMENT, **changes))
+    assert expected in mismatch if expected else not mismatch
+
+
+@pytest.mark.parametrize(
+    ("available", "standby", "expected"),
+    [(5, 0, (False, True)), (4, 0, (False, False)), (3, 1, (False, False)), (2, 1, (True, False))],
+)
+def test_peak_of_the_rank_has_precedence_over_the_standby(
+    monkeypatch, available, standby, expected
+):
+    """The rank uses 2 GB, of which its worker has 2, and will need 2 more."""
+    monkeypatch.setattr(prestart_memory, "read_available_bytes", lambda: {0: available * GIGABYTE})
+    report = MemoryReport((2 + standby) * GIGABYTE, {}, peak_bytes=4 * GIGABYTE)
+    policy = PrestartPolicy(JobConfig())
+    PrestartMemory(policy).update_policy(0.0, report, 2 * GIGABYTE, standby * GIGABYTE)
+    assert (policy.is_memory_short, policy.has_standby_memory) == expected
+
+
+def test_prestarted_memory_is_used_but_not_part_of_the_peak():
+    plain, prestarted = (
+        MemoryUsage((), may_pack=True).measure_memory(0.0, os.getppid(), 1, 0, size)
+        for size in (0, 20_000_000)
+    )
+    assert prestarted.used_bytes == pytest.approx(plain.used_bytes, abs=5e6)
+    assert plain.peak_bytes - prestarted.peak_bytes == pytest.approx(20e6, abs=5e6)
+
+
+@pytest.mark.parametrize(
+    ("statement", "is_reported"),
+    [
+        ("path.read_text()", True),
+        ("path.read_text(); path.write_text('own')", False),
+        pytest.param(
+            "subprocess.check_output(['cat', path])",
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="only the reads of Python code are seen"),
+        ),
+    ],
+)
+def test_file_that_changes_after_an_early_read_is_reported(tmp_path, statement, is_reported):
+    (path := tmp_path / "table").write_text("1")
+    command = [sys.executable, "-c", READING_SETUP.format(statement=statement), path]
+    assert subprocess.check_output(command, text=True).strip() == str(path if is_reported else None)
+
+
+def test_status_says_what_the_option_would_save():
+    assert format_prestart(PrestartStatus(0.5)) == []
+    [line] = format_prestart(PrestartStatus(60.0))
+    assert "60" in line and "--prestart would save" in line
+    summary, warning = format_prestart(PrestartStatus(60.0, 3, 2, {"a": "it exited with code 1"}))
+    assert "prestarted on 2 of 3 agents" in summary and "it exited with code 1" in warning
+
+
+@pytest.mark.parametrize("setup_seconds", [0.0, 20.0])
+def test_report_says_what_the_option_would_have_saved(setup_seconds):
+    events = [
+        Event(0.0, "generation", 1, launch_id=1),
+        Event(1.0, "assignment", 1, workers=2),
+        Event(21.0, "running", 1, setup_seconds=setup_seconds),
+        Event(50.0, "failure", 1, step=5, cause="exit"),
+        Event(51.0, "generation", 2, launch_id=1),
+        Event(51.0, "assignment", 2, workers=2),
+        Event(72.0, "running", 2, step=5, setup_seconds=setup_seconds),
+    ]
+    html = render_report(build_timeline(events), "job")
+    assert ("would have saved up to 20" in html) == bool(setup_seconds)
