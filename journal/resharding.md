@@ -65,3 +65,28 @@ independent seeds would collide in about one of 8,600 resizes to 1,000 ranks (co
 
 `dcp.save` of the merged state is three lines, and holds the whole state in one process. The export writes each rank's shards as
 DCP chunks instead, so it holds one rank at a time. That uses DCP's private `_StorageInfo`, which is part of every `.metadata` file.
+
+## Time
+
+[experiments/resharding_time.py](experiments/resharding_time.py) saves FSDP2 with Adam on 16 ranks of 400 MB, in 192 unevenly sharded DTensors. It then alternates a
+cold restore, a resize to 12 ranks, and `dcp.load` of the exported state on 12 ranks, and checks every element. All files start outside the page cache, on one
+disk that reads about 1.8 GB/s, so 3.5 s is the limit. The runs had 16 of the 32 cores of a Xeon whose load average was 65 to 180, from other work. So they are rough.
+
+| Measured seconds after the job's set-up | Runs |
+|---|---|
+| Cold restore | 4.2, 4.0, 4.0, 4.9, 5.0, 5.1, 5.4 |
+| Resize | 7.8, 7.5, 11.2, 6.6, 13.4, 12.8, 18.1 |
+| DCP, with the `get_state_dict` that allocates Adam's state | 7.1, 5.7, 7.3, 6.4, 8.0, 6.1 |
+| The same runs, `dcp.load` alone | 5.1, 4.3, 4.8, 4.8, 5.5, 4.1 |
+
+The targets were twice a cold restore, and no longer than DCP. Three of seven runs met the first, and none the second: the resize took 1.04 to 2.1 times as long as
+DCP with `get_state_dict`. The cold restore's download begins while the job still imports PyTorch, which this table does not count. From the launch, the resize took 0.8 to 1.6 times as long as it.
+
+One instrumented run, before [the digests passed through the page cache](resizing.md#time), took 9.2 s. The block digests took 3.6 s, the plan 0.3 s, the range reads 3.5 s and the
+restore of the assembled snapshot 0.6 s. A worker used 1.3 s of CPU time. DCP reads its files once, and has no checksums, network or encryption.
+
+- Fetching the digests in a thread during the job's set-up gave 10.7, 6.1 and 10.2 s beside 7.8, 7.5 and 11.2 s, and was dropped. This job's function reaches
+  `worker.steps` within about 2 s, and a worker has no rank during its imports. A long set-up might repay it.
+- Reading straight into the live tensors would save at most the 0.6 s of the restore. It was not built.
+
+The DCP export of these 6.4 GB took 63 s in one run, in one thread.
