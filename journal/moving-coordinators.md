@@ -32,12 +32,12 @@ each of 2,048 voters (projected), and all would connect to each other when it en
 Measured with [coordinator_loss.py](experiments/coordinator_loss.py): 12 `node` commands on one host, 4 ranks, T = 5 s. It is a control-plane test,
 whose steps sleep. Each run's output equalled the reference. In 0.4.0 the job does not go on in the last two rows.
 
-| Lost machines | Signal | Seconds, with about 100 runnable threads on 32 cores |
+| Lost machines | Signal | Seconds, with 100 to 150 runnable threads on 32 cores |
 |---|---|---|
-| The leader's | SIGSTOP, so it is silent | 6.4, 7.9 |
-| The leader's | SIGKILL | 0.5, 3.1 |
-| All three coordinators' | SIGSTOP | 5.5, 5.8 |
-| All three coordinators' | SIGKILL | 4.4, 5.5 |
+| The leader's | SIGSTOP, so it is silent | 5.7, 5.9, 6.2, 6.4, 7.9 |
+| The leader's | SIGKILL | 0.5, 0.7, 0.9, 3.1 |
+| All three coordinators' | SIGSTOP | 5.5, 5.8, 6.2, 7.1 |
+| All three coordinators' | SIGKILL | 4.4, 4.5, 4.7, 5.5 |
 
 A silent leader costs T in any case, and the first successor starts within that time. So the loss of all coordinators is slower than
 that of the leader only if their connections are reset. A launcher could start at once when all refuse connections. That was not built,
@@ -64,6 +64,7 @@ destroy all coordinators' machines up to three times, and in 30% of the runs res
 Of the first 320 seeds, one failed. The simulated operator withheld `--accept-bare-majority` for the old image of a node that had never voted.
 With that corrected, and with relays, 400 of 400 seeds passed. They had 2,082 replaced machines, 545 losses of all coordinators and 114 restarts at new addresses.
 In 40 of them the operator had to pass `--accept-bare-majority`, because restarts followed lost disks in a cluster without witnesses.
+With only the replacements and the losses of coordinators, none of 60 seeds needed an operator.
 
 On 128 simulated machines, steps ran 1.3 T after the loss of the three coordinators, and one successor had started. With the first five successors
 lost too, they ran after 2.2 T, and five had started.

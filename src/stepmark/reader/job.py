@@ -430,6 +430,6 @@ class Job:
         addresses = join_names(f"{host}:{port}" for host, port in self._coordinators)
         release_hint = "" if self._has_answered() else ", or the job runs another Stepmark release"
         raise UnreachableError(
-            f"no coordinator answers at {addresses}{release_hint}; after a run, `stepmark node` "
-            "without a target serves the stored job"
+            f"no coordinator answers at {addresses}{release_hint}; --join needs a live machine "
+            "of the job. After a run, `stepmark node` without a target serves the stored job"
         )
