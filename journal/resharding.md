@@ -70,7 +70,7 @@ DCP chunks instead, so it holds one rank at a time. That uses DCP's private `_St
 
 [experiments/resharding_time.py](experiments/resharding_time.py) saves FSDP2 with Adam on 16 ranks of 400 MB, in 192 unevenly sharded DTensors. It then alternates a
 cold restore, a resize to 12 ranks, and `dcp.load` of the exported state on 12 ranks, and checks every element. All files start outside the page cache, on one
-disk that reads about 1.8 GB/s, so 3.5 s is the limit. The runs had 16 of the 32 cores of a Xeon whose load average was 65 to 180, from other work. So they are rough.
+disk that gave about 1.8 GB/s in the instrumented run below, or 3.5 s for one pass. The runs had 16 of the 32 cores of a Xeon whose load average was 65 to 180, from other work. Another large benchmark overlapped the first three rounds. So they are rough.
 
 | Measured seconds after the job's set-up | Runs |
 |---|---|
@@ -85,8 +85,8 @@ DCP with `get_state_dict`. The cold restore's download begins while the job stil
 One instrumented run, before [the digests passed through the page cache](resizing.md#time), took 9.2 s. The block digests took 3.6 s, the plan 0.3 s, the range reads 3.5 s and the
 restore of the assembled snapshot 0.6 s. A worker used 1.3 s of CPU time. DCP reads its files once, and has no checksums, network or encryption.
 
-- Fetching the digests in a thread during the job's set-up gave 10.7, 6.1 and 10.2 s beside 7.8, 7.5 and 11.2 s, and was dropped. This job's function reaches
-  `worker.steps` within about 2 s, and a worker has no rank during its imports. A long set-up might repay it.
+- Fetching the digests in a thread during the job's set-up gave 10.7, 6.1 and 10.2 s beside 7.8, 7.5 and 11.2 s, and was dropped. A worker has no rank
+  during its imports, and this job does little else before `worker.steps`. A long set-up might repay it.
 - Reading straight into the live tensors would save at most the 0.6 s of the restore. It was not built.
 
 The DCP export of these 6.4 GB took 63 s in one run, in one thread.
