@@ -25,6 +25,7 @@ from stepmark.cli.display import (
 from stepmark.cli.options import AcceptLostOutput, open_job_or_archive, use_options
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import ArchiveStatus
+from stepmark.protocol.packing import is_extra_agent
 from stepmark.protocol.text import describe_disk_errors, format_count, join_names
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.history import get_newest_history
@@ -96,12 +97,16 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         counts = Counter(node.role for node in status.nodes)
         ranks = sum(node.rank is not None for node in status.nodes)
         leaders = join_names(node.name for node in status.nodes if node.leader)
+        extra_agents = [node for node in status.nodes if is_extra_agent(node.name)]
+        counts["agent"] -= sum(node.rank is None for node in extra_agents)
         lines.append(
             f"live: {ranks} of {format_count(status.workers, 'rank')}, "
             f"{format_count(counts['agent'] - ranks - len(status.refused_spares), 'spare')}, "
             f"{format_count(counts['storage'], 'storage node')}, "
             f"{format_count(counts['coordinator'], 'coordinator')} (leader: {leaders})"
         )
+        if packed := {node.machine for node in extra_agents if node.rank is not None}:
+            lines.append(f"packed: for lack of spares, further ranks run on {join_names(packed)}")
     if errors := {node.name: node.disk_error for node in status.nodes if node.disk_error}:
         lines.append(f"disks: {describe_disk_errors(errors)}")
     lines += format_launch_warnings(status)

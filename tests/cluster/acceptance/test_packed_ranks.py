@@ -21,6 +21,10 @@ def test_lost_rank_runs_on_another_machine_until_one_joins(machines, expected_ou
     machines.wait_for_arrivals(generation=generation + 1, describe=machines.read_logs)
     status = machines.wait_for_status(lambda status: status["state"] == "running")
     assert status["extra_agents"] == [f"{machines.hosts[1]}:7450/extra-agent-0"]
+    assert (
+        f"further ranks run on {machines.hosts[1]}:7450\n".encode()
+        in machines.call("status").stdout
+    )
 
     machines.start([3], *options)
     machines.wait_for_stop_requests(machines.read_logs)
