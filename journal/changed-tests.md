@@ -473,6 +473,7 @@ The relay changes the order of the simulator's random draws, and so the timing o
 | `test_uncommitted_output_is_bounded_with_slow_uploads` | The trial restore is off unless the case sets it | The default depended on whether the job lasted long enough. |
 | `test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader` | It kills the worker once every snapshot is sealed | In 3 of 10 seeds there was no local set to recover from. |
 | `test_coordinator_and_workers_ignore_invalid_messages` | The invalid report is inside a `MachineReport` | It also sends a heartbeat without a base. |
+| `test_leadership_release_keeps_the_addresses_of_the_other_coordinators`, `test_frame_parser.py` | A storage directive no longer lists the coordinators | The first checks every relay's addresses instead. The second uses an offer's address. |
 | `crash_process`, `pause_host`, `reset_connection` | They include the relays | A reset now affects all processes of a machine. |
 
 ## Packed ranks

@@ -344,7 +344,9 @@ BUGS = {
         "                process.report = replace(process.report, counter=counter)\n"
         "            report, age_seconds = process.report, 0.0\n",
         "unattended",
-        create_directed_scenario(["suspend_agent_until_detected", "pause_relay", "kill_relay"], is_local=False),
+        create_directed_scenario(
+            ["suspend_agent_until_detected", "pause_relay", "kill_relay"], is_local=False
+        ),
     ),
     "paused_machine_waits": PlantedBug(
         "launch/pause_monitor.py",

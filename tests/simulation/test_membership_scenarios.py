@@ -6,7 +6,7 @@ from types import FunctionType, ModuleType
 import pytest
 
 from stepmark.protocol.control import Command
-from stepmark.quorum.messages import StorageDirective, WriteRecord
+from stepmark.quorum.messages import WriteRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
@@ -146,13 +146,10 @@ def test_leadership_release_keeps_the_addresses_of_the_other_coordinators():
     (added,) = cluster.add_hosts([("coordinator",)])
     cluster.run_for(FAILURE_TIMEOUT)
     cluster.send_command(Command("drain", machine=seed_host.name))
-    messages = []
-    cluster.network.filters.append(lambda _source, _target, message: messages.append(message))
     cluster.run_until(lambda: cluster.list_events("drain"))
-    release_leadership = next(
-        m for m in messages if isinstance(m, StorageDirective) and not m.active
-    )
-    assert added.processes["coordinator"].info.address in release_leadership.coordinators
+    cluster.run_for(FAILURE_TIMEOUT / 10)
+    address = added.processes["coordinator"].info.address
+    assert all(address in relay.machine.addresses for relay in cluster.list_relays())
     cluster.destroy_host(seed_host)
     cluster.run_to_end()
     assert cluster.find_leader().host is added

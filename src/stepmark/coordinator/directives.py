@@ -30,7 +30,6 @@ from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.prestart import JobOutlook, select_input_versions
 from stepmark.quorum.file_lists import FileList
 from stepmark.quorum.record import ControlRecord, SharedContent, StoredObject
-from stepmark.transport.sockets import Address
 
 MAX_SEQUENCE_RECEIVERS = 64
 """They hear of every commit. An election needs only the highest sequence of any agent."""
@@ -48,7 +47,6 @@ class DirectiveInputs:
     rewrites: Mapping[int, Rewrite]
     permit: Permit | None
     committed_attempt: int
-    coordinators: tuple[Address, ...]
     is_last: bool
     local_attempt: int
     local_snapshots: Mapping[int, LocalSnapshot]
@@ -308,7 +306,6 @@ def _build_directive(
         rewrite=rewrite,
         archive_task=inputs.archive_tasks.get(process_id),
         spare_buffer_size=buffer_size if is_spare else None,
-        coordinators=inputs.coordinators,
         is_last=inputs.is_last,
         has_deadline=inputs.has_deadline,
         is_resize_pending=bool(assignment and assignment.world_size != record.get_worker_count()),

@@ -437,7 +437,6 @@ class Leader:
             {process_id: task.rewrite for process_id, task in tasks.items()},
             None if is_last else permit,
             committed.attempt if committed else 0,
-            self._proposer.coordinators,
             is_last,
             group.checkpoints.local_attempt if group else 0,
             self.set_commit.snapshots,

@@ -134,6 +134,8 @@ class Supervisor:
             self._kill_suspended(now)
         exited = [key.data for key, _ in self._selector.select(timeout_seconds)]
         _kill_processes(exited)
+        if exited:
+            self._kill_suspended_relay()
         for slot in exited:
             _read_reports(slot, now)
             exit_code = self._reap_node(slot)
@@ -224,6 +226,12 @@ class Supervisor:
         _read_reports(slot, now)
         if slot.sigterm_time and now - slot.sigterm_time > SIGTERM_GRACE_SECONDS:
             os.kill(slot.process.pid, signal.SIGKILL)
+
+    def _kill_suspended_relay(self) -> None:
+        """It cannot report a node's exit, which the end of its connections does at once."""
+        for slot in self._slots:
+            if slot.config.role == "relay" and slot.process and is_suspended(slot.process.pid):
+                os.kill(slot.process.pid, signal.SIGKILL)
 
     def _kill_suspended(self, now: float) -> None:
         for slot in self._slots:

@@ -207,7 +207,6 @@ class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True):
     rewrite: Rewrite | None = None
     spare_buffer_size: int | None = None
     """Set for a spare: the bytes to touch in advance in each buffer."""
-    coordinators: tuple[Address, ...] = ()
     is_last: bool = False
     """The leader is starting the next generation. Only restores go on during that election."""
     paced_placement: Placement | None = None

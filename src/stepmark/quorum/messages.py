@@ -121,7 +121,6 @@ class StorageDirective(Struct, frozen=True, tag=True, omit_defaults=True):
     committed: Version = NO_VERSION
     confirmed_process_id: int = 0
     """The recipient, once it has reported a commit that began after its start, or a later write."""
-    coordinators: tuple[Address, ...] = ()
     founder_process_id: int = 0
     """The recipient, while no node has been sent a record of job_id."""
     offer: CatalogOffer | None = None

@@ -218,7 +218,6 @@ class Proposer:
                 self._id,
                 probe=0,
                 active=False,
-                coordinators=self.coordinators,
             )
             for report in nodes.values():
                 self._send(report.info.process_id, directive)
@@ -463,7 +462,6 @@ class Proposer:
             probe=max(self._leader_probe, self._probe_rounds[-1][0] if self._probe_rounds else 0),
             active=self.has_quorum(record, nodes),
             committed=committed,
-            coordinators=self.coordinators,
         )
         previously_sent, self._directives_sent = self._directives_sent, {}
         for report in nodes.values():

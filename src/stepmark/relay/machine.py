@@ -176,12 +176,7 @@ class RelayMachine:
 
     def handle_deadline(self, now: float) -> list[SendToCoordinator]:
         self._report_count += 1
-        lacks_leader = any(
-            isinstance(report := process.report, StorageReport)
-            and report.leader_is_silent
-            and not report.is_witness  # A leader needs only a few of those.
-            for process in self._processes.values()
-        )
+        lacks_leader = any(_lacks_leader(process.report) for process in self._processes.values())
         actions = []
         for address, connection in self._connections.items():
             is_due = connection.is_report_due or lacks_leader or not connection.is_muted
@@ -204,6 +199,8 @@ class RelayMachine:
         for process_id, process in self._processes.items():
             report, age_seconds = process.report, now - process.report_time
             sent_counter = connection.sent_counters.get(process_id, 0)
+            if _lacks_leader(report) and not connection.is_muted:
+                sent_counter = 0  # After a partition, a standby must not hear the voter first.
             if sent_counter == report.counter or (sent_counter and connection.is_muted):
                 continue
             connection.sent_counters[process_id] = report.counter
@@ -228,6 +225,11 @@ class RelayMachine:
 
     def _update_addresses(self) -> None:
         self.addresses = tuple(dict.fromkeys(self._seeds + self._announced_addresses))
+
+
+def _lacks_leader(report: ProcessReport) -> bool:
+    """Witnesses are left out, because a leader addresses only a few of them."""
+    return isinstance(report, StorageReport) and report.leader_is_silent and not report.is_witness
 
 
 def _find_field_counters(known: _Process | None, report: ProcessReport) -> dict[str, int]:

@@ -42,6 +42,15 @@ def test_only_the_relay_connects_and_the_job_survives_its_pause_and_death(
 
     relay.kill()
     machines.wait_for_status(lambda status: status["failure_count"] == 1)
+    machines.wait_for_status(lambda status: status["state"] == "running")
+
+    # Without a spare, the leader would wait for the agent of a stopped relay indefinitely.
+    ranks = machines.wait_for_status(lambda status: status["is_leader"])["nodes"]
+    agent = psutil.Process(next(node["pid"] for node in ranks if node["rank"] is not None))
+    find_nodes(agent.parent())["relay"].suspend()
+    machines.wait_for_status(lambda status: status["waiting_for_ranks"])
+    agent.kill()
+    machines.wait_for_status(lambda status: status["failure_count"] == 2)
     machines.hold_at(None)
     machines.wait_for_status(lambda status: status["state"] == "finished")
     assert machines.call("output").stdout == expected_output

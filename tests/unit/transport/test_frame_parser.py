@@ -6,17 +6,22 @@ import pytest
 import xxhash
 
 from stepmark.parts.messages import FragmentRequest, ReadFragment
-from stepmark.quorum.messages import MessageToStorage, StorageDirective
-from stepmark.quorum.record import FragmentId, ObjectKey
+from stepmark.quorum.messages import CatalogOffer, MessageToStorage, StorageDirective
+from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey
 from stepmark.transport.framing import HEADER, MAX_FRAME_BYTES, decode_body, encode_frame
 from stepmark.transport.handshake import ProtocolError
 from stepmark.transport.sockets import receive_message
 from tests.unit.transport.mutations import iterate_mutations
 
+
+def create_offer(port):
+    return CatalogOffer(NO_VERSION, b"digest", ("host", port))
+
+
 DECODER = msgspec.msgpack.Decoder(FragmentRequest | MessageToStorage)
 MESSAGES = [
     ReadFragment(1, 2, FragmentId(ObjectKey(2, 3, 4, "part"), 3, 1)),
-    StorageDirective(1, 2, 3, 4, True, coordinators=(("host", 7450),)),
+    StorageDirective(1, 2, 3, 4, True, offer=create_offer(7450)),
 ]
 
 
@@ -58,4 +63,4 @@ def test_size_limit_applies_to_both_ends():
 @pytest.mark.parametrize("port", [-1, 65536])
 def test_port_out_of_range_is_refused(port):
     with pytest.raises(ProtocolError, match="malformed"):
-        receive_bytes(encode_frame(StorageDirective(1, 2, 3, 4, True, coordinators=(("a", port),))))
+        receive_bytes(encode_frame(StorageDirective(1, 2, 3, 4, True, offer=create_offer(port))))
