@@ -40,7 +40,7 @@ So a machine has one *active* connection, and an idle one to each standby.
 
 ## Measurements
 
-All are control-plane tests on a shared 32-core host with a load average of 70 to 170. CPU times there are inflated, and wall times
+All are control-plane tests on a shared 32-core host with a load average of 60 to 170. CPU times there are inflated, and wall times
 mean little. `journal/experiments/coordinator_load.py --workers 4096 --agents 8 --processes 3`, one run each:
 
 | Variant | Leader, idle (cores) | Leader, each of three commits (CPU seconds) | Standby, idle (cores) |
@@ -62,12 +62,23 @@ The gain of sending the status in the storage heartbeat's packet was not measure
 
 Small jobs: four `node` commands and three ranks, before and after in turn, four times. Medians in seconds, and the worst in brackets:
 
-SMALL
+| | Samples of each | Before | After |
+|---|---|---|---|
+| Start until the ranks run | 4 | 3.67 (9.81) | 3.88 (7.66) |
+| Commit latency | 70 and 71 | 0.128 (3.11) | 0.128 (1.62) |
+| Killed worker, until the ranks run again | 8 | 0.26 (2.43) | 0.21 (1.73) |
+| Killed agent | 8 | 0.25 (3.63) | 0.22 (2.04) |
+| Killed leader | 8 | 0.58 (2.72) | 0.45 (1.35) |
+
+These differences are within the host's noise.
 
 In the simulator, with 15 seeds, a commit took 0.582 s before and after, and the recovery of a worker 0.245 and 0.244 s. That of a leader went
 from 0.433 to 0.468 s, because unmuting takes one more tick, which the simulator delays by up to 30 ms.
 
-LARGE
+**The target for 16,384 ranks on 2,048 machines was not shown.** At a load average of about 110, the idle leader used 0.49 core. A commit took
+10 to 11 s of its CPU time and 12 to 17 s in all, against a target of 3 s. A run of ten minutes had false failures once the load average
+reached 160, when the emulating processes were starved too. With 4,096 ranks, about two thirds of the leader's time was its ticks, and one third
+its connections. There an election took 1.1 to 1.2 s, and a standby's takeover 1.6 to 1.7 s. These runs need repeating on a quiet host.
 
 ## What failed
 
