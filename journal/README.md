@@ -92,6 +92,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [holder-sets.md](holder-sets.md) | Few, spread sets of holders |
 | [notices.md](notices.md) | Moving data before a signalled machine exits |
 | [packed-ranks.md](packed-ranks.md) | Several ranks on a surviving machine |
+| [churn.md](churn.md) | What grows while machines come and go |
 | [lazy-collectives.md](lazy-collectives.md) | Lazy connections, and the hypercube in large groups |
 | [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [library-review.md](library-review.md) | Library assumptions |

@@ -31,4 +31,4 @@ commands exited 75 after 2.1 s. Without their disks, `verify` read all 17 object
 change alone, and large states, were not measured. **Simulated:** 120 random schedules of notices with crashes all finished.
 
 **Limits.** SIGTERM moves nothing once the launchers have begun to exit. A serving machine that exits with data that could not move prints no warning.
-With too few spares, the job stops: see [packed ranks](packed-ranks.md).
+With too few spares, the other machines take [further ranks](packed-ranks.md).

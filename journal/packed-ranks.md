@@ -1,25 +1,61 @@
-# Packed ranks: an experiment, not in the product
+# Packed ranks
 
-**Problem.** Without a spare, a lost machine makes the job wait, and SIGTERM to one machine stops it.
+**Problem.** Without a spare, a lost machine made the job wait for an operator, and SIGTERM to one machine stopped it. A fleet that
+loses 5% of its machines at once cannot keep enough spares.
 
-**Design,** in [`experiments/packed-ranks.patch`](experiments/packed-ranks.patch), for `git apply`:
+**Decision.** Ranks are logical. A machine with enough memory starts an *extra agent*, which is an ordinary agent with another name, so
+nothing in the worker, the exchange or the checkpoints changes. [The protocol](../docs/internals/protocol.md#extra-agents) has the rules.
 
-- Agents report their projected peak memory, and what their host and cgroups have left.
-- When agents are missing, the leader's status names extra agents, fastest machine first, and the launchers start them. A machine at
-  most doubles its agents, and only if each could reach the peak of the largest rank within 90% of its memory.
-- An assignment prefers any spare to an extra agent. Machines that join cause one planned restart for each batch.
-- `--no-pack-ranks` turns this off for a machine.
+| Question | Chosen | Rejected, and why (by reasoning, unless it says otherwise) |
+|---|---|---|
+| Whose peak must fit? | That of the ranks on the machine | The prototype used the largest rank's for all. With states of 1.3 GB on average and up to 2.5 GB, hardly any machine would qualify. |
+| Who knows a lost rank's peak? | The record, from each commit | The coordinators' memory: a new coordinator has never heard of that rank. A guess from the other ranks could overcommit. |
+| What shares memory? | Pools, named by the boot id and the cgroup's inode | The host name: pods on one node have different names, and share its memory. |
+| When does an extra agent start? | When a machine is suspected | Always keeping idle ones would hide the import after a kill too, but holds memory in every job without spares. It was not built. |
+| When do ranks move back? | At once for all, or after 20 recovery times for some | At each join: every move restarts all ranks, and a step is as slow as long as one machine has two. |
+| Which port? | The next consecutive one, or else any | Always any: a firewall that allows only the documented range would break the job. |
 
-**Measured,** once, with 12 commands on one shared host, 8 ranks of 16 MB, sleeping steps and 20 s of set-up, so it is a control-plane test.
-Five commands got SIGTERM, exited 75 within 4.8 s, and lost their disks. The job repeated one step, stalled for 21.5 s, and
-finished with the reference's output.
+**What failed.**
 
-**State.** Its simulator scenarios, unit tests and multi-process test passed, as did the other tests of `node` commands. That was
-before manifests left the record and codes became wide. The patch is rebased on both, but has not run since.
+- The prototype's random schedules had never run. The first failure was the harness's: see [changed tests](changed-tests.md#packed-ranks).
+- Keeping each rank on the extra agent that the assignment preferred let a small rank take the only slot for a large one, and the job waited
+  for good. The placement now starts again without preferences.
+- One run committed its first checkpoint and lost a machine without any known peak, probably because that preceded the agents' next sample.
+  They now also sample at each snapshot.
 
-**Still to do.**
+## Measurements
 
-- Run its random schedules (`PACKING_SEEDS`, and `NOTICE_SEEDS` with packing), which have never run.
-- Measure the recovery time against spares and the step time of packed ranks, and test under a real memory limit.
-- Document the option, `extra_agents` in the status, and the extra agents' ports, which follow the regular ones and which a firewall must allow.
-- A launch that starts with too few machines still waits, because no rank's memory is known yet.
+All are from [`experiments/elastic_fleet/no_spares.py`](experiments/elastic_fleet/no_spares.py), with default options, one `node` command
+for each loopback address, and a host of 32 cores at a load of 30 to 180. Steps sleep, except where a step time is given, so these are
+control-plane tests. Every finished run had the output of a run without faults. States are 16 MB.
+
+| Seconds from SIGKILL until a step has run | Packed | With spares |
+|---|---|---|
+| 3 random machines of 16, alternating | 2.4, 2.4, 4.1 | 3.0, 1.4, 1.2 |
+| 3 of 12 | 2.4 | |
+| 16 machines, then 13, 10 and 8 | 1.8, 2.8, 1.7 | |
+| 1 of 5 with `import torch`, on 6 contended cores, alternating | 8.7, 8.0, 9.8 | 1.2, 0.7 |
+
+The difference is the job's import, which a spare has done in advance: `import torch` alone took 9.5 s on those cores, for 3.1 s of CPU time. **So a job whose import
+takes over 5 s recovers more than 5 s later than with a spare.** The gain of the start at the first suspicion was not measured.
+
+| Other scenario (one run each) | Result |
+|---|---|
+| 3 machines join the 8, and later 5 more | Ranks moved after 18 s and 4 s, with gaps of 0.6 s and 0.8 s between steps |
+| SIGTERM to 5 of 12, whose disks are deleted when they exit | All exited 75, one step was repeated, and the gap was 1.9 s |
+| The same with 60 s of set-up | All exited 75 within the notice, one step was repeated, and the gap was 62 s |
+| A step of fixed CPU work, 4 ranks on 4 and then 3 machines of 1 core | 0.37 s and 0.55 s. Other processes used those cores too; the limit is a factor of 2. |
+| The same with 2 cores for each machine | 0.29 s and 0.27 s |
+| 300 MB states and local snapshots | Each rank's projected peak was 1,351 MB. Whole machines reached 1,449 MB with one rank and 2,803 MB with two. |
+
+**Simulated.** No run failed, or exceeded a machine's memory, in:
+
+- 240 schedules of losses, notices and joins without spares, mixed with all other faults (`FLEET_SEEDS`), before machines had relays;
+- 120 schedules of notices, three in five of them with packing;
+- 140 losses of 3 of 12 and 35 of 4 of 32 machines without an operator: at once, of all coordinators, of machines with extra agents, and
+  spread over an upload, a commit, a repair or a recovery (`test_losses_without_spares.py`).
+
+**Not verified.** No job ran under a real cgroup limit: the reader of those limits is tested on copies of the files. No job ran on separate hosts.
+
+**Limits.** The peak is what was seen so far, and a device's memory is not measured. A new job does not pack before its first step.
+`stepmark drain` still needs a spare. If a notice leaves too little memory, the job stops instead of waiting.
