@@ -23,6 +23,8 @@ def read_newest_record(directories):
             states[index] = decode_envelope((directory / "control").read_bytes())
     newest = max(states.values(), key=lambda state: state["accepted"], default={})
     record = decode_envelope(newest["encoded_record"]) if newest.get("encoded_record") else {}
+    for name in ("membership", "launch", "index"):  # Format 6 groups the fields in sections.
+        record |= record.pop(name, {})
     return record, {state["node_id"]: index for index, state in states.items()}
 
 
@@ -40,10 +42,12 @@ def has_manifest(directory, record):
         return False
     chains = [*catalog["outputs"], *(entry[0] for entry in catalog["checkpoints"])]
     manifest = read_manifest_file(directory, chains[-1][0])
+    step = record["checkpoints"][-1]["step"]
+    old_counts = [old_count for resize_step, old_count, _ in record.get("resizes", ()) if resize_step >= step]
     return (
         manifest is not None
-        and manifest["checkpoint"]["step"] == record["checkpoints"][-1]["step"]
-        and len(manifest["checkpoint"]["parts"]) == record["world_size"]
+        and manifest["checkpoint"]["step"] == step
+        and len(manifest["checkpoint"]["parts"]) == [*old_counts, record["world_size"]][0]
         and all(os.path.exists(directory / "manifests" / digest.hex()) for chain in chains for digest in chain)
     )
 

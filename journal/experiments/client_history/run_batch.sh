@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# run_batch.sh DIRECTORY FIRST_SEED [SECONDS [COMMIT]]: records and checks four schedules at once. Exits 1 on a violation.
-# It runs copies of COMMIT's src/ and of these scripts. With OLD_CLI, that `stepmark` begins the fourth job.
+# run_batch.sh DIRECTORY FIRST_SEED [SECONDS [COMMIT]]: records and checks six schedules at once. Exits 1 on a violation.
+# It runs copies of COMMIT's src/ and of these scripts. With OLD_CLI, that `stepmark` begins the fourth and sixth jobs.
 set -eu
 here=$(dirname "$(realpath "$0")")
 repository=$(git -C "$here" rev-parse --show-toplevel)
@@ -17,11 +17,14 @@ run_schedule() {
 }
 
 echo "commit $commit"
-uneven_layouts=(racks4_2_1 racks3_3_2 uneven_racks) process_ids=() exit_code=0
+uneven_layouts=(racks4_2_1 racks3_3_2 uneven_racks racks10_1_1) small_layouts=(no_spare6 no_spare7 uniform7)
+process_ids=() exit_code=0
 run_schedule "$seed" fleet12_no_spare & process_ids+=($!)
-run_schedule $((seed + 1)) racks10_1_1 & process_ids+=($!)
-run_schedule $((seed + 2)) "${uneven_layouts[seed % 3]}" & process_ids+=($!)
+run_schedule $((seed + 1)) "${small_layouts[seed / 10 % 3]}" & process_ids+=($!)
+run_schedule $((seed + 2)) "${uneven_layouts[seed / 10 % 4]}" & process_ids+=($!)
 HISTORY_OLD_CLI=${OLD_CLI:-} run_schedule $((seed + 3)) fleet12 & process_ids+=($!)
+run_schedule $((seed + 4)) resize8 & process_ids+=($!)
+HISTORY_OLD_CLI=${OLD_CLI:-} run_schedule $((seed + 5)) resize5 & process_ids+=($!)
 for process_id in "${process_ids[@]}"; do
     wait "$process_id" || exit_code=1
 done
