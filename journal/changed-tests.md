@@ -455,12 +455,11 @@ I did not read their replacements), the two archive refusals, the receiver count
 
 ## The leader's scaling
 
-Not yet read by a model that did not write the change.
-
 | Test | Cause | Why it is as strict |
 |---|---|---|
 | `test_restart_of_an_agent_during_a_forced_drain_does_not_stop_the_job`, `test_stop_names_the_machines_whose_data_cannot_move[full disks]` | Both need an unfinished evacuation, which now ends earlier, because no object is rewritten twice | They block its confirmations until their fault. The assertions are unchanged. |
 | Two unit tests that build a `ConfirmFragments` | It holds batches | Only the argument has changed. |
+
 ## The relay
 
 The relay changes the order of the simulator's random draws, and so the timing of every scenario.
@@ -491,3 +490,20 @@ The relay changes the order of the simulator's random draws, and so the timing o
 - `test_status_names_recorded_variables_during_an_election` waits for `starting a generation`, the new message of the same phase.
 - The simulated operator passes `--accept-bare-majority` also while a node that never was a member has an old image. It used to wait for ever in that case (seed 97,000,026).
 - The `process_group` fixture of `test_library_objects.py` passes the size, the rank and the thread to `FencedProcessGroup` separately. Its tests are unchanged.
+
+## Second reading of the changes from `e1dbadc2` to `be9f2780`
+
+A model that wrote none of these changes read every changed line of the existing tests under `simulation`, `audit`, `cluster` and `fixtures`,
+and the removed lines of `unit` with their replacements. No test file was deleted. Two tests were weaker than before:
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `test_two_old_images_of_an_earlier_launch_join_once_the_job_runs` | The old images never met the running job, because the test emptied them first. | `..._are_ignored_and_join_once_empty` starts them, and requires that they are named and that commits go on. That they no longer join by themselves is a change of the product, which the changelog lists. |
+| `start_long_held_step` | The coordinators and storage nodes had also lost their clock skew. | Only the agents' clocks run at one rate. |
+
+Accepted as equally strict: the other rows from "Late disks and late notices" to "Moving coordinators", and these changes that no row named:
+
+- The archive model does not require a final copy directly after a rollback. The simulator had no rollback before.
+- `fail_worker` hangs no worker of a job that was resized to one rank, as it never did in a job that began with one.
+- `test_status_names_recorded_variables_during_an_election` adds its variable in `FailureRecorder`, which now writes that field.
+- `test_larger_loss_deletes_nothing_and_runs_no_older_step` requires the exact `loss` instead of any of several messages.

@@ -343,7 +343,7 @@ def test_two_own_disks_refuse_a_copy_that_holds_its_whole_checkpoint(node_count,
 
 
 @pytest.mark.parametrize("node_count", [5, 7])
-def test_two_old_images_of_an_earlier_launch_join_once_the_job_runs(node_count):
+def test_two_old_images_of_an_earlier_launch_are_ignored_and_join_once_empty(node_count):
     cluster = start_stopped_cluster(node_count)
     images = {host: host.disk.create_image() for host in cluster.list_hosts("storage")[:2]}
     cluster.relaunch_job()
@@ -359,6 +359,10 @@ def test_two_old_images_of_an_earlier_launch_join_once_the_job_runs(node_count):
     cluster.relaunch_job(accept_bare_majority=node_count == 5)
     cluster.cut_power(*images)
     cluster.run_until_step(30)
+    cluster.start(*images)
+    ignored = "ignoring host0-storage, host1-storage, whose --dir is from"
+    cluster.run_until(lambda: any(ignored in status.message for status in cluster.list_statuses()))
+    cluster.run_until_step(cluster.get_committed_step() + 4)
     for host in images:
         cluster.replace_disk(host)
     cluster.start(*images)

@@ -32,7 +32,7 @@ def run_until_read_back(cluster):
 def start_long_held_step():
     cluster = start_long_job(checkpoint_steps=1000)
     cluster.held_step_seconds = 200.0
-    for host in cluster.hosts:  # Otherwise one rank may end that step 20 s before the other.
+    for host in cluster.list_hosts("agent"):  # Otherwise their steps may end 20 s apart.
         host.clock_rate = 1.0
     run_until_trial_phase(cluster, TrialPhase.HOLDING)
     result = run_until_read_back(cluster)

@@ -9,7 +9,7 @@ copy=$directory/source-$seed python=$repository/.venv/bin/python
 mkdir -p "$copy"
 git -C "$repository" archive "$commit" src | tar x -C "$copy"
 cp "$here"/*.py "$here"/*.c "$copy"
-export PYTHONPATH=$copy/src PYTHONPYCACHEPREFIX=$directory/pycache HISTORY_COORDINATORS=3
+export PYTHONPATH=$copy/src PYTHONPYCACHEPREFIX=$directory/pycache
 
 run_schedule() {
     HISTORY_LAYOUT=$2 "$python" "$copy/recorder.py" "$directory" "$1" "$seconds"
