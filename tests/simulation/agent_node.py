@@ -40,7 +40,7 @@ class AgentNode(Node):
             index,
             config.speed_sample_seconds,
             extract_options(config),
-            PrestartPolicy(config),
+            PrestartPolicy(config, new_job_versions={}),
         )
         self.buffers = host.buffers
         """Each holds a part and the output that is sealed with it."""

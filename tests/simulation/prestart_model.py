@@ -28,7 +28,7 @@ class PrestartModel:
             cluster.settings = dataclasses.replace(cluster.settings, setup_seconds=rng.random())
         cluster.config = replace(cluster.config, prestart=True)
         for agent in cluster.list_nodes("agent"):
-            agent.machine.prestart = PrestartPolicy(cluster.config)
+            agent.machine.prestart = PrestartPolicy(cluster.config, new_job_versions={})
         loop, hosts = cluster.loop, cluster.list_hosts("agent")
         self.draw_fault = lambda _: rng.choice(SETUP_FAULTS) if rng.random() < 0.2 else None
         for _ in range(rng.randint(0, 2)):

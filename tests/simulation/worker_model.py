@@ -9,7 +9,6 @@ from operator import add, or_
 
 import msgspec
 
-from stepmark.agent.prestart import NEW_JOB_VERSIONS
 from stepmark.protocol.agent import Assignment, Failure, Snapshot, StoreOutage
 from stepmark.protocol.launch import apply_options
 from stepmark.protocol.lost_variables import REFUSAL_REASON
@@ -359,7 +358,7 @@ class Session:
             output_size=size,
             held=action.held,
             final=action.final,
-            input_fingerprint=NEW_JOB_VERSIONS,
+            input_fingerprint={},
             cost_seconds=self._cluster.settings.checkpoint_cost_seconds,
             local=action.local,
             has_reference_step=not action.final,

@@ -35,14 +35,14 @@ class EarlyStart:
     start_time: float
     is_waiting: bool = False
 
-    def describe_mismatch(self, assignment: Assignment) -> str:
+    def describe_mismatch(self, assignment: Assignment, new_job_versions: dict[str, str]) -> str:
         forecast, is_resume = self.forecast, assignment.start_step is not None
         versions = select_input_versions(assignment.input_fingerprint if is_resume else None)
         pairs = {
             "rank": (assignment.rank if forecast.rank is None else forecast.rank, assignment.rank),
             "worker count": (forecast.world_size, assignment.world_size),
             "input rules": tuple(
-                NEW_JOB_VERSIONS if each is None else each
+                new_job_versions if each is None else each
                 for each in (forecast.input_versions, versions)
             ),
         }
@@ -54,7 +54,11 @@ class EarlyStart:
 
 
 class PrestartPolicy:
-    def __init__(self, config: JobConfig) -> None:
+    def __init__(
+        self, config: JobConfig, new_job_versions: dict[str, str] = NEW_JOB_VERSIONS
+    ) -> None:
+        """new_job_versions is what a job without a checkpoint will store in its first."""
+        self._new_job_versions = new_job_versions
         self.is_memory_short = False
         """The agent must have no early process beside a generation."""
         self.has_standby_memory = True
@@ -114,9 +118,9 @@ class PrestartPolicy:
                 return True
             reason = MEMORY_ERROR if self.is_memory_short else ""
         elif assignment := directive.assignment:
-            reason = early.describe_mismatch(assignment) or self._describe_hang(
-                now - early.start_time, directive, early
-            )
+            reason = early.describe_mismatch(
+                assignment, self._new_job_versions
+            ) or self._describe_hang(now - early.start_time, directive, early)
         else:
             return False
         if reason:

@@ -142,8 +142,9 @@ class WorkerProcess:
         if not data:
             return
         name, lines = self._log_name, data.removesuffix(b"\n").split(b"\n")
+        file_name = f"{name.rpartition('/')[2]}.log"  # An agent's name may begin with its machine.
         try:
-            with Path(self._setup.config.run_dir, "logs", f"{name}.log").open("ab") as log:
+            with Path(self._setup.config.run_dir, "logs", file_name).open("ab") as log:
                 log.write(data)
         except OSError as error:
             lines.append(os.fsencode(f"cannot write the log of {name}: {error}"))

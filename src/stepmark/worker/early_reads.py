@@ -66,5 +66,5 @@ def _is_volatile(path: str) -> bool:
 def _read_version(path: str) -> _Version | None:
     with suppress(OSError, ValueError):
         if stat.S_ISREG((status := os.stat(path)).st_mode):
-            return status.st_ino, status.st_size, status.st_ctime_ns
+            return status.st_ino, status.st_size, status.st_mtime_ns  # A new link changes ctime.
     return None

@@ -1,5 +1,6 @@
 """Jobs for test_prestart.py. Arguments: a directory for markers, and the set-up's variant."""
 
+import multiprocessing
 import os
 import socket
 import subprocess
@@ -7,6 +8,8 @@ import time
 from pathlib import Path
 
 import numpy as np
+
+import stepmark
 
 STEP_COUNT = 12
 HELD_STEP = 6
@@ -30,15 +33,25 @@ def train(worker):
     log_phase(worker, "called")
     (directory / "table").read_text()
     log_phase(worker, "independent")
+    if variant == "dataset":
+        assert stepmark.JsonlDataset(str(directory / "table")).get_shard_sizes() == [1]
+    if variant == "fork":
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            assert pool.apply(os.getenv, ["RANK"]) == str(worker.rank)
     if variant == "environment":
         rank = int(os.environ.get("RANK", 0))
     elif variant == "program":
         rank = int(subprocess.check_output(["printenv", "RANK"]))
     else:
         rank = worker.rank
-    if variant == "exclusive":
+    if variant in ("exclusive", "crashing"):
         lock = socket.socket(socket.AF_UNIX)
-        lock.bind("\0" + f"{directory}/{rank}"[-100:])
+        try:
+            lock.bind("\0" + f"{directory}/{rank}"[-100:])
+        except OSError:
+            if variant == "crashing":
+                os._exit(3)
+            raise
     log_phase(worker, "ranked")
     state = {"sum": np.zeros(4)}
     for step in worker.steps(state, range(STEP_COUNT)):

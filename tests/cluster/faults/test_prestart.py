@@ -84,10 +84,24 @@ def test_standby_that_has_read_a_changed_file_is_replaced(start_held_job, tmp_pa
     assert "table has changed since its set-up read it" in cluster.read_log()
 
 
-def test_setup_that_raises_beside_the_worker_is_no_failure(start_held_job, tmp_path):
-    cluster = start_held_job(JOB, "exclusive")
+@pytest.mark.parametrize("variant", ["dataset", "fork"])
+def test_standby_waits_before_it_indexes_files_or_forks(start_held_job, tmp_path, variant):
+    cluster = start_held_job(JOB, variant)
+    early_pids = list_processes(tmp_path, "independent")
+    assert len(early_pids) == 3
+    signal_node(cluster.find_node(rank=1), signal.SIGKILL)
+    assert finish_and_compare(cluster, tmp_path, JOB) < set(early_pids)
+
+
+@pytest.mark.parametrize(
+    ("variant", "expected"), [("exclusive", "Address already in use"), ("crashing", "code 3")]
+)
+def test_setup_that_fails_beside_the_worker_is_no_failure(
+    start_held_job, tmp_path, variant, expected
+):
+    cluster = start_held_job(JOB, variant)
     errors = cluster.get_status().prestart.errors
-    assert len(errors) == 2 and all("Address already in use" in text for text in errors.values())
+    assert len(errors) == 2 and all(expected in text for text in errors.values())
     assert len(read_phases(tmp_path)) == 5
     os.kill(list_processes(tmp_path, "held")[0], signal.SIGKILL)
     finish_and_compare(cluster, tmp_path, JOB)

@@ -3,14 +3,16 @@
 import os
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from stepmark.agent import prestart_memory
+from stepmark.agent import memory_usage, prestart_memory
 from stepmark.agent.memory_usage import MemoryUsage
 from stepmark.agent.prestart import NEW_JOB_VERSIONS, EarlyStart, PrestartPolicy
 from stepmark.agent.prestart_memory import PrestartMemory
+from stepmark.agent.worker_process import WorkerProcess
 from stepmark.cli.display import format_prestart
 from stepmark.monitoring.report import render_report
 from stepmark.protocol.agent import Assignment
@@ -28,7 +30,7 @@ import pathlib, subprocess, sys
 from stepmark.worker.early_reads import EarlyReads
 path, reads = pathlib.Path(sys.argv[1]), EarlyReads(lambda: None)
 {statement}
-subprocess.run(f"echo 2 >> {{path}}", shell=True)
+subprocess.run({command!r}, shell=True, cwd=path.parent)
 print(reads.find_changed_file())
 """
 
@@ -46,7 +48,7 @@ print(reads.find_changed_file())
 )
 def test_forecast_is_compared_with_the_assignment(rank, changes, expected):
     early = EarlyStart(Forecast(rank, 4, None), 0.0)
-    mismatch = early.describe_mismatch(replace(ASSIGNMENT, **changes))
+    mismatch = early.describe_mismatch(replace(ASSIGNMENT, **changes), NEW_JOB_VERSIONS)
     assert expected in mismatch if expected else not mismatch
 
 
@@ -65,31 +67,42 @@ def test_peak_of_the_rank_has_precedence_over_the_standby(
     assert (policy.is_memory_short, policy.has_standby_memory) == expected
 
 
-def test_prestarted_memory_is_used_but_not_part_of_the_peak():
+def test_prestarted_memory_is_used_but_not_part_of_the_peak(monkeypatch):
+    monkeypatch.setattr(memory_usage, "_read_process_sizes", lambda _: {"RssAnon": GIGABYTE})
+    monkeypatch.setattr(memory_usage, "list_children", lambda _: [])
     plain, prestarted = (
         MemoryUsage((), may_pack=True).measure_memory(0.0, os.getppid(), 1, 0, size)
         for size in (0, 20_000_000)
     )
-    assert prestarted.used_bytes == pytest.approx(plain.used_bytes, abs=5e6)
-    assert plain.peak_bytes - prestarted.peak_bytes == pytest.approx(20e6, abs=5e6)
+    assert prestarted.used_bytes == plain.used_bytes
+    assert plain.peak_bytes - prestarted.peak_bytes == 20_000_000
 
 
 @pytest.mark.parametrize(
-    ("statement", "is_reported"),
+    ("statement", "edit", "is_reported"),
     [
-        ("path.read_text()", True),
-        ("path.read_text(); path.write_text('own')", False),
+        ("path.read_text()", "echo 2 >> table", True),
+        ("path.read_text()", "ln table link", False),
+        ("path.read_text(); path.write_text('own')", "echo 2 >> table", False),
         pytest.param(
             "subprocess.check_output(['cat', path])",
+            "echo 2 >> table",
             True,
             marks=pytest.mark.xfail(strict=True, reason="only the reads of Python code are seen"),
         ),
     ],
 )
-def test_file_that_changes_after_an_early_read_is_reported(tmp_path, statement, is_reported):
+def test_file_that_changes_after_an_early_read_is_reported(tmp_path, statement, edit, is_reported):
     (path := tmp_path / "table").write_text("1")
-    command = [sys.executable, "-c", READING_SETUP.format(statement=statement), path]
+    command = [sys.executable, "-c", READING_SETUP.format(statement=statement, command=edit), path]
     assert subprocess.check_output(command, text=True).strip() == str(path if is_reported else None)
+
+
+def test_output_before_the_assignment_goes_to_the_log_of_the_agent(tmp_path):
+    (tmp_path / "logs").mkdir()
+    process = Mock(_log_name="host:7450/agent-0", **{"_setup.config.run_dir": tmp_path})
+    WorkerProcess._write_lines(process, b"loading\n")
+    assert (tmp_path / "logs/agent-0.log").read_text() == "loading\n"
 
 
 def test_status_says_what_the_option_would_save():
