@@ -88,6 +88,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [user-code-thread.md](user-code-thread.md) | Running transforms and user datasets in the step's thread |
 | [archive-trust.md](archive-trust.md) | The classes and functions that an archive may name |
 | [manifest-files.md](manifest-files.md) | Manifests as files outside the record |
+| [leader-scaling.md](leader-scaling.md) | The leader's traffic, time and memory with thousands of ranks |
 | [wide-codes.md](wide-codes.md) | Codes that follow the size of the fleet |
 | [holder-sets.md](holder-sets.md) | Few, spread sets of holders |
 | [notices.md](notices.md) | Moving data before a signalled machine exits |

@@ -31,7 +31,7 @@ so they do not isolate this change.
 With 16,384 ranks, neither version made its second commit within the script's time limit. Until then 0.4.0 sent 6,268 record writes,
 and this version 176, and 32 pushes of files. The simulator took 23% more CPU time for 25 seeds.
 
-**Costs and limits.**
+**Costs and limits.** [Later work](leader-scaling.md) has removed the leader's memory for old manifests, and the cost of a drain.
 
 - A commit has one more round of syncs, and a manifest is no longer compressed against its predecessor.
 - The leader and each reader decode every retained manifest. With 1,000 milestones of 4,096 ranks, the files take 1.35 GB on every

@@ -311,6 +311,8 @@ class Measurement:
             while not line.endswith("\n"):  # A large event is still being written.
                 line += self.log.readline()
             self.events.append(event := json.loads(line))
+            if event["event"] in ("failure", "abort"):
+                print(event["event"], event.get("cause"), event["message"][:150], flush=True)
             if event["event"] == name:
                 return event
         raise TimeoutError(f"no {name} event after {[e['event'] for e in self.events[-20:]]}")
@@ -329,10 +331,18 @@ class Measurement:
 
     def run_checkpoint(self):
         start_time = time.time()
-        self.client.get_status(False, [Command("checkpoint", self.step + 1)])
+        commands = [Command("checkpoint", self.step + 1)]
+        while not ((status := self.client.get_status(False, commands)) and status.is_leader):
+            time.sleep(0.2)  # Only standbys have answered in time.
         event = self.wait_for_event("commit")
         self.step = event["step"]
         return event["time"] - start_time
+
+    def run_status(self):
+        """A new client opens its connections, and asks again until a quorum confirms the reply."""
+        client = ControlClient(self.job.addresses, CREDENTIALS, leader_wait_seconds=3.0)
+        while not ((status := client.get_status()) and status.has_quorum):
+            time.sleep(0.1)
 
     def run_soak(self, seconds):
         """Commit once a minute, with uploads of 10 s."""
@@ -360,6 +370,7 @@ class Measurement:
         print(f"the leader has pid {self.processes[0].pid}", file=sys.stderr, flush=True)
         for _ in range(3):
             time.sleep(3)
+            self.measure_phase("status", self.run_status)
             self.measure_phase("commit", self.run_checkpoint)
         time.sleep(3)
         self.measure_phase("idle", lambda: time.sleep(MEASURED_SECONDS))

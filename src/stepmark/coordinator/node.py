@@ -40,6 +40,9 @@ TICK_INTERVAL_FACTOR = 4
 """The wait for a tick that no message has called for, as a multiple of the last one's duration."""
 PROBE_TIMEOUT_SECONDS = 0.8
 """Below the time for which a command waits for the leader once a standby has answered."""
+PROBE_SECONDS_PER_WORKER = 200e-6
+MAX_PROBE_TIMEOUT_SECONDS = 2.4
+"""A large job's ticks are longer. Its commands use --join, and so wait 3 s for the leader."""
 READ_BATCH_SECONDS = 0.02
 READ_BATCH_MINIMUM_WORKERS = 64
 GC_THRESHOLDS = (500_000, 2, 2)
@@ -212,8 +215,9 @@ class CoordinatorNode:
         if (probe := self._machine.start_probe(time.monotonic())) is None:
             return False
         self._wake.set()
+        timeout = max(PROBE_TIMEOUT_SECONDS, PROBE_SECONDS_PER_WORKER * self._config.job.workers)
         with suppress(TimeoutError):
-            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(min(timeout, MAX_PROBE_TIMEOUT_SECONDS)):
                 while not self._machine.is_probe_confirmed(probe):
                     await self._tick_ended.wait()
                 return True

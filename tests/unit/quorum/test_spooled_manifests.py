@@ -11,7 +11,7 @@ from stepmark.coordinator import spool as disk_spool
 from stepmark.coordinator.spool import DiskSpool
 from stepmark.quorum.manifests import catalog as catalogs
 from stepmark.quorum.manifests.catalog import EMPTY_CATALOG, CatalogLoader, build_catalog
-from stepmark.quorum.manifests.spooled import is_spooled
+from stepmark.quorum.manifests.spooled import is_spooled, keep_in_memory
 from tests.simulation.manifest_checker import load_catalog
 from tests.unit.quorum.synthetic_records import add_checkpoint, create_record, repair_objects
 
@@ -87,3 +87,16 @@ def test_spool_frees_unused_segments_and_detects_damage(tmp_path, monkeypatch):
 
 def test_content_stays_in_memory_without_a_usable_disk(tmp_path):
     assert DiskSpool(str(tmp_path / "deleted")).store_content(b"content")() == b"content"
+
+
+@pytest.mark.xfail(strict=True, reason="a new leader fetches and decodes every retained manifest")
+def test_new_leader_needs_only_the_newest_manifests():
+    record = create_record(10)
+    for seed in range(10):
+        record = add_checkpoint(record, random.Random(seed))
+    source, loader = build_catalog(record, EMPTY_CATALOG), CatalogLoader(spool=keep_in_memory)
+    oldest_digest = source.checkpoint_chains[0][0].file.digest
+    for _ in range(2):
+        loader.load_catalog(source.digest)
+        loader.add_files(source.files[d] for d in loader.missing_digests if d != oldest_digest)
+    assert loader.load_catalog(source.digest)

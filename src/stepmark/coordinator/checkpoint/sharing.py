@@ -2,7 +2,7 @@
 
 1. Each seal has a sample of the block digests. A rank whose sample meets no other uploads alone.
 2. The others are grouped by the digest of their bodies. A few of each group report the ids of
-   their units, from which all get a plan. See journal/sharing-plan-at-scale.md.
+   their units, from which all get a plan. See journal/leader-scaling.md.
 3. Each reports the share that it uploaded, and the digest of the content in its own buffer.
 
 Ranks that had nothing in common last time start at once. Their samples decide the next attempt.
