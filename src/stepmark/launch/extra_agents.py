@@ -38,7 +38,7 @@ class ExtraAgents:
                 self._listeners.pop(name).close()
 
     def _start_agent(self, name: str, regular: NodeConfig) -> None:
-        """Its port and its slot of the gate follow those of the regular agents."""
+        """Its port and gate slot follow those of the regular agents, which keep the witness."""
         (host, port), count = regular.address, len(self._regular_agents)
         listener = self._create_listener(host, port + count)
         gate = regular.gate and replace(regular.gate, slot=regular.gate.slot + count)
@@ -50,6 +50,7 @@ class ExtraAgents:
             data_dir=str(self._plan.run_dir / name.rpartition("/")[2]),
             copy_threads=max(1, regular.copy_threads // 2),
             gate=gate,
+            witnesses=(),
         )
         self._supervisor.add_node(config)
         self._listeners[name] = listener

@@ -34,3 +34,20 @@ def test_lost_rank_runs_on_another_machine_until_one_joins(machines, expected_ou
     machines.hold_at(None)
     machines.wait_for_status(lambda status: status["state"] == "finished")
     assert machines.call("output").stdout == expected_output
+
+
+def test_machine_whose_agent_hosts_a_witness_runs_an_extra_agent(machines, expected_output):  # noqa: F811
+    options = ("--create", "--checkpoint-steps", 5, "--keep-serving")
+    machines.hold_at("step-6")
+    machines.start(range(3), "--agents", 0, *options)
+    machines.start([3], "--no-storage", "--agents", 2, *options)
+    machines.start([4], "--no-storage", *options)
+    machines.wait_for_arrivals(describe=machines.read_logs)
+    machines.wait_for_status(lambda status: status["committed_step"] == 5)
+
+    kill_launchers([machines.processes.pop(4)])
+    status = machines.wait_for_status(lambda s: s["state"] == "running" and s["extra_agents"])
+    assert status["extra_agents"] == [f"{machines.hosts[3]}:7450/extra-agent-0"]
+    machines.hold_at(None)
+    machines.wait_for_status(lambda status: status["state"] == "finished")
+    assert machines.call("output").stdout == expected_output
