@@ -30,3 +30,51 @@ standbys were discarded, and one kill stalled the job for 94.6 s.
 
 The simulator's first run discarded every standby. Its snapshots had no input fingerprint, which means version 1 of the rules, while a
 standby that starts before the first commit assumes the latest. The comparison was right, and the model was changed.
+
+## Results
+
+Measured with `experiments/elastic_fleet/prestart.py`: 2 ranks and 2 spares as `stepmark node` commands on one 32-core virtual machine.
+Other work kept its load average between 110 and 220. Steps and set-up sleep, so these are control-plane tests. The variants ran side by
+side, not alternately. A lost machine's processes are killed, so no failure timeout is included. Each cell lists the longest time
+between two steps, in seconds, for every run.
+
+| Job | Set-up | Kill | Lost machine | Drain |
+|---|---|---|---|---|
+| NumPy | None | 0.26, 0.14, 0.17 | 0.20, 0.51, 0.13 | 0.83, 0.45, 0.22 |
+| NumPy | 60 s | 60.2 | 62.1 | 70.6 |
+| NumPy | 60 s, `--prestart` | 0.24, 0.22, 0.42 | 0.30, 0.28, 0.85 | 0.60, 0.96, 1.38 |
+| DDP | None | 0.65, 0.71, 1.15 | 1.68, 0.36, 1.15 | 1.00, 1.39, 2.22 |
+| DDP | 60 s | 60.6 | 60.5 | 60.7 |
+| DDP | 60 s, `--prestart` | 0.77, 1.56, 0.75, and the 94.6 above | 0.62, 0.59, 0.71 | 0.97, 1.77, 0.80 |
+
+The set-up adds at most 0.5 s to a median. The output of the runs with the option equalled that of a run without faults, except that the first
+DDP run never ended: after the 94.6 s, no standby started again, because a discard in a recovery barred the whole new generation.
+Workers and standbys are now counted separately.
+
+**The overlap alone**, simulated with a 5 s set-up and a 4 s commit of local snapshots: a kill stalls the job for 5.3 s instead of 9.1 to 10.2 s.
+
+**Cost**, measured with `prestart_cost.py` in three alternating runs: one pinned rank, a 200 MB state, and 10 s of CPU time in the set-up.
+
+| | Without | With |
+|---|---|---|
+| The standby's memory | 30 MB | 231 MB |
+| CPU time of a step, once the standby waits | 227, 230, 225 ms | 222, 226, 201 ms |
+| Wall time of the loop | 109, 149, 171 s | 120, 209, 89 s |
+
+The load hides the one-time delay of the steps, which is projected to be the set-up's CPU time. The audit hook's cost in a promoted
+process was not measured.
+
+**`torch.compile`**, for a 2-layer Transformer with one cache for each machine, and without `--prestart`. All outputs equalled the reference.
+
+| | Kill (warm cache) | Lost machine |
+|---|---|---|
+| Compiling in the first step | 27, 22 | 270, 149 |
+| Filling the cache at module level | 10, 35 | 3.8, 9.3 |
+
+The recipe is at module level because the compiler starts programs, at which a prestarted spare waits for its rank.
+
+## Not built
+
+- The leader does not prefer a spare whose set-up has ended.
+- A spare that is downloading a suspected rank's part still waits for the assignment at its first read of the rank.
+- A changed file is found only at the recovery, although the process could have been replaced earlier.

@@ -1,6 +1,6 @@
 """Jobs with a long set-up that does not depend on the rank, for prestart.py.
 
-$SETUP_SECONDS is slept, or with $SETUP_COMPUTES spent as CPU time. Steps sleep 0.1 s while the file
+$SETUP_SECONDS is slept. Steps sleep 0.1 s while the file
 $STEP_LOG.slow exists. $JOB_KIND is numpy, ddp, compile or warm-compile.
 """
 
@@ -19,13 +19,7 @@ if JOB_KIND != "numpy":
 
 
 def run_setup():
-    seconds = float(os.environ.get("SETUP_SECONDS", 0))
-    if not os.environ.get("SETUP_COMPUTES"):
-        time.sleep(seconds)
-        return
-    end_time = time.thread_time() + seconds
-    while time.thread_time() < end_time:
-        hashlib.sha256(bytes(1 << 20))
+    time.sleep(float(os.environ.get("SETUP_SECONDS", 0)))
 
 
 def end_step(worker, step, result):
@@ -34,7 +28,7 @@ def end_step(worker, step, result):
         if path := os.environ.get("STEP_LOG"):
             with open(path, "a") as file:
                 file.write(f"{step} {time.time():.4f} {os.getpid()}\n")
-            time.sleep(0.1 * os.path.exists(f"{path}.slow"))
+    time.sleep(0.1 * os.path.exists(f"{os.environ.get('STEP_LOG')}.slow"))
 
 
 def train_numpy(worker, options):
