@@ -11,4 +11,7 @@ a real network nor a disk and cores for each node. The runs share a limit of 1,0
 | Does the control plane meet its targets with about 8,000 real ranks? | An emulator shares its cores with the leader, and stores no fragment. | About 1,000 one-core machines, after a rehearsal on a few | 300 |
 | Does the brief's job reach its lost time with default settings? This run has the first claim. | 512 ranks of 400 MB | 537 two-core machines | 370 |
 
-The results are in the file of each design decision.
+| Run | Core-hours | Results |
+|---|---|---|
+| The codes, on 44 machines | 101, of which 22 were idle between two runs | [wide-codes.md](wide-codes.md#on-44-machines) |
+| The loss of 7 of 128 machines, and then 960 ranks on the others | 41 | [packed-ranks.md](packed-ranks.md#measurements), [leader-scaling.md](leader-scaling.md) |

@@ -107,6 +107,10 @@ reused alone, so packed objects need reference counts and a compaction of their 
 `verify` would have fetched 48 GB for two such checkpoints. It now gives batches of 64 objects to 64 storage nodes at a time, which
 decode them and compare every fragment as the command did. An object takes 18 ms of CPU time, so 16,000 take about 5 s (projected).
 
+One **control-plane test** of commit 065ddf9 ran 960 ranks of 1 MB on 121 two-core VMs, with steps that sleep for 2 s. The output was right.
+Five commits took 3.0 to 4.1 s, which includes the step after the snapshot, and the last one 2.1 s without it. `status` took 0.7 s. `verify` took
+17 s for 1,921 objects of 2 GB, far above the projection, and 31 s for 384 objects of 103 GB. That was not profiled.
+
 ## Limits, and what was rejected
 
 - A new leader fetches and decodes every retained manifest before its write-back: 43 s of CPU time for the 1,000 milestones, in ticks of

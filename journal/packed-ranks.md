@@ -48,6 +48,21 @@ takes over 5 s recovers more than 5 s later than with a spare.** The gain of the
 | The same with 2 cores for each machine | 0.29 s and 0.27 s |
 | 300 MB states and local snapshots | Each rank's projected peak was 1,351 MB. Whole machines reached 1,449 MB with one rank and 2,803 MB with two. |
 
+**On 128 machines** (one run of commit 065ddf9, two-core VMs of 8 GiB, 128 ranks of 400 MB, no spare). The options were the defaults, apart from
+`--checkpoint-seconds 50 --no-trial-restore --allow-change arithmetic`. Seven VMs were destroyed in one operation, 14 steps after a snapshot:
+all three coordinators, two neighbours and two others. The output equalled the model's, and `verify` then found every object with redundancy 8.
+
+| Seconds after the last step before the loss | Event |
+|---|---|
+| 6.0 | A new coordinator leads. |
+| 9.9 | Seven extra agents have their ranks. |
+| 13.2 | All ranks begin a step. |
+| 81.5 | The job passes its furthest step. |
+
+Steps took 2.0 s before, and 2.1 s with packed ranks, which had a core each. **While 184 objects were repaired, steps took 3.2 to 11.6 s** (with one
+checkpoint among them), because the ranks' agents repair when there is no spare. That cost more than the recovery and the repeated steps together.
+`status` does not count it: it reported 46 s of lost time for this failure.
+
 **Simulated.** No run failed, or exceeded a machine's memory, in:
 
 - 240 schedules of losses, notices and joins without spares, mixed with all other faults (`FLEET_SEEDS`), before machines had relays;
@@ -55,7 +70,7 @@ takes over 5 s recovers more than 5 s later than with a spare.** The gain of the
 - 140 losses of 3 of 12 and 35 of 4 of 32 machines without an operator: at once, of all coordinators, of machines with extra agents, and
   spread over an upload, a commit, a repair or a recovery (`test_losses_without_spares.py`).
 
-**Not verified.** No job ran under a real cgroup limit: the reader of those limits is tested on copies of the files. No job ran on separate hosts.
+**Not verified.** No job ran under a real cgroup limit: the reader of those limits is tested on copies of the files.
 
 **Limits.** The peak is what was seen so far, and a device's memory is not measured. A new job does not pack before its first step.
 `stepmark drain` still needs a spare. If a notice leaves too little memory, the job stops instead of waiting.

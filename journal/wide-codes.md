@@ -37,8 +37,34 @@ model's. The variants alternated; times are in seconds.
 | 16+4, one ring | 0.81, 0.82, 0.64 | 0.45, 1.08, 0.35 | 3, 6, 2 | 10.7, 14.1, 10.0 |
 | 32+8 | 0.89, 0.75, 0.76 | 0.74, 0.43, 0.41 | 6, 8, 5 | 13.8, 12.9, 12.4 |
 
-A repair first waits 9 s for the node to return. **No run on real machines has compared the codes yet.** The script's
-`machine` command is for that.
+A repair first waits 9 s for the node to return.
+
+## On 44 machines
+
+The script's `machine` command **measured** commit e1dbadc on 44 two-core VMs, whose traffic passes through tunnels on the same
+cores. 41 ranks had 400 MB each, and steps took 1.7 to 2.0 s. Each run took a checkpoint every 20 steps, and killed one rank's
+machine and deleted its disk near step 78. The variants alternated three times, and all nine outputs equalled the model's. Times are in seconds,
+with 95% intervals over the gated checkpoints. The kill closes the machine's connections, so R has no failure timeout.
+
+| | 8+2, one ring | 8+2, groups | 32+8 |
+|---|---|---|---|
+| Gated checkpoints | 9 | 9 | 8 |
+| C | 0.7 ± 2.1 | 2.7 ± 1.9 | 3.6 ± 2.1 |
+| Delay of the mean rank | 0.22 ± 0.12 | 0.22 ± 0.11 | 0.48 ± 0.18 |
+| Delay of the exchange | 0.11 ± 0.11 | 0.32 ± 0.09 | 0.85 ± 0.37 |
+| L | 29.8 | 30.0 | 30.8 |
+| R, which is mostly the restore | 3.7, 2.0, 2.2 | 2.0, 2.4, 2.2 | 4.4, 2.5, 2.7 |
+| Repaired objects | 28, 24, 31 | 30, 23, 33 | 48, 48, 48 |
+| From the fault to the last repair | 50, 47, 57 | 49, 40, 53 | 88, 79, 81 |
+
+- **32+8 doubles the mean rank's delay, and the exchange's is 2.7 times that of 8+2.** I had expected the 30% of the loopback runs. With
+  40 fragments on 44 machines, even the slowest machine receives one of nearly every part, which gating is meant to avoid. I did not
+  isolate that cause. A fleet of 44 has 4 parity fragments by default; this case resembles one group of 40 in a large fleet.
+- Groups also delay the exchange more than one ring, probably for the same reason: fewer holders to choose from.
+- C itself is too noisy to rank the variants.
+- The repairs of 32+8 lasted until the job's end. Only the three idle agents repair, at about 5 s for each part.
+
+32+8 in groups is still the choice from 128 machines on, because nothing cheaper survives the loss of 5%.
 
 ## Decision
 
