@@ -60,7 +60,7 @@ all three coordinators, two neighbours and two others. The output equalled the m
 | 81.5 | The job passes its furthest step. |
 
 Steps took 2.0 s before, and 2.1 s with packed ranks, which had a core each. **While 184 objects were repaired, steps took 3.2 to 11.6 s** (with one
-checkpoint among them), because the ranks' agents repair when there is no spare. That cost more than the recovery and the repeated steps together.
+checkpoint among them), because the ranks' agents repair when there is no spare. That cost about as much as the recovery and the repeated steps together.
 `status` does not count it: it reported 46 s of lost time for this failure.
 
 **Simulated.** No run failed, or exceeded a machine's memory, in:
