@@ -30,8 +30,22 @@ The dead machines, the timeline, the failure log and the recorded drains already
 as six of six, so it keeps its vote until the next change. The relays' connections seemed to leak too, but only because the simulated
 network has no TCP keepalive.
 
-**Measured** on one shared host with sleeping steps, so it is a control-plane test. In the first 22 minutes of a run with 11 ranks of 4 MB on 12
-machines, the oldest agent kept 61 to 65 descriptors and 78 to 87 MB. The record grew from 14 to 28 kB, toward the limits of its failure history.
+**Measured** with 11 ranks of 4 MB on 12 machines of one overloaded host, mostly on 6 contended cores. Steps sleep, so it is a
+control-plane test, and gives no lost time. Sizes are the highest of any machine, in the first and the last sixth of the run.
+
+| | A whole hour, before the fixes above and before relays | The first 44 minutes of an hour with both |
+|---|---|---|
+| Faults | 125 losses, 55 notices and 56 killed processes. No original machine remained. | The same mix |
+| Result | Finished without an operator | Still running |
+| Notices | All met: 6 s at the median, 28 s at most | One missed, while its data was still moving on starved cores |
+| An agent's descriptors | 114 to 233 | 65 to 63 |
+| An agent's memory | 106 to 192 MB | 81 to 84 MB |
+| A coordinator's memory | 35 to 44 MB | 30 to 41 MB |
+| The record's file | 22 to 39 kB | 19 to 37 kB |
+| Fragments on one disk | 19 to 20 MB | 19 to 18 MB |
+
+The record and the coordinator still grew at the end, more and more slowly. The record's lists of dead machines are full only after 1,024
+replacements, so their limits are shown by the simulator alone.
 
 **Still growing.** `events.jsonl` and the ranks' logs are never rotated. The first gains about 1.3 kB for each commit. An agent keeps the name of
 each storage node that it was told to read from, and the leader a counter for each step at which it replaced a straggler.

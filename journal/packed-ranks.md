@@ -65,7 +65,8 @@ checkpoint among them), because the ranks' agents repair when there is no spare.
 
 **Simulated.** No run failed, or exceeded a machine's memory, in:
 
-- 240 schedules of losses, notices and joins without spares, mixed with all other faults (`FLEET_SEEDS`), before machines had relays;
+- 240 schedules of losses, notices and joins without spares, mixed with all other faults (`FLEET_SEEDS`), and 120 once machines had relays.
+  13 needed `--accept-bare-majority` after those other faults;
 - 120 schedules of notices, three in five of them with packing;
 - 140 losses of 3 of 12 and 35 of 4 of 32 machines without an operator: at once, of all coordinators, of machines with extra agents, and
   spread over an upload, a commit, a repair or a recovery (`test_losses_without_spares.py`).
