@@ -36,7 +36,7 @@ control-plane test, and gives no lost time. Sizes are the highest of any machine
 | | A whole hour, before the fixes above and before relays | The first 44 minutes of an hour with both |
 |---|---|---|
 | Faults | 125 losses, 55 notices and 56 killed processes. No original machine remained. | The same mix |
-| Result | Finished without an operator | Still running |
+| Result | Finished without an operator, and its 14,600 steps have the reference's output | Still running |
 | Notices | All met: 6 s at the median, 28 s at most | One missed, while its data was still moving on starved cores |
 | An agent's descriptors | 114 to 233 | 65 to 63 |
 | An agent's memory | 106 to 192 MB | 81 to 84 MB |
