@@ -176,9 +176,13 @@ _STRUCTURE_TYPES: dict[int, type[Structure | StructureV1]] = {
 }
 
 
-def encode_header(structure_offset: int, encoded_structure: bytes, version: int = VERSION) -> bytes:
+def encode_header(
+    structure_offset: int, encoded_structure: bytes, version: int | None = None
+) -> bytes:
     checksum = xxhash.xxh3_64_intdigest(encoded_structure)
-    return HEADER.pack(MAGIC, version, structure_offset, len(encoded_structure), checksum)
+    return HEADER.pack(
+        MAGIC, version or VERSION, structure_offset, len(encoded_structure), checksum
+    )
 
 
 def get_version(buffer: memoryview) -> int:
