@@ -17,7 +17,7 @@ python local_disk_faults.py runs 10 120       # `stepmark run` with temporary er
 
 | Variable | Effect |
 |---|---|
-| `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. Only this variable selects `wide19`, `racks18` (both relay the record) and `uneven_racks` (storage nodes without a vote), `fleet12`, `fleet12_no_spare`, `racks10_1_1`, `racks4_2_1`, `racks3_3_2`, `no_spare6` and `no_spare7`, and `resize5` and `resize8`, which run the resizable job. |
+| `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. Only this variable selects `wide19`, `racks18` (both relay the record) and `uneven_racks` (storage nodes without a vote), `fleet12`, `fleet12_no_spare`, `racks10_1_1`, `racks4_2_1`, `racks3_3_2`, `no_spare6`, `no_spare7` and `no_spare_split`, and `resize5`, `resize8` and `resize_split`, which run the resizable job. |
 | `HISTORY_OPTIONS` | Further options of `stepmark node`, such as `--prestart`. An earlier release does not get them. |
 | `HISTORY_OLD_CLI` | The `stepmark` of an earlier release, which begins the job and is killed. `run_batch.sh` takes it as `OLD_CLI`. |
 | `HISTORY_S3=1` | Archives to SeaweedFS (`weed` on `PATH`) in the bridge's namespace, through the proxy in `s3_server.py`. |
@@ -39,7 +39,7 @@ python local_disk_faults.py runs 10 120       # `stepmark run` with temporary er
 
   | Episode | Faults |
   |---|---|
-  | `lose_coordinators`, `lose_ranks` | All coordinators' machines, or as many with ranks as the job survives, are lost at once. The job must commit without them, also after further kills. They return at new addresses. |
+  | `lose_coordinators`, `lose_ranks` | All coordinators' machines, or as many with ranks as the job survives, are lost at once. The job must commit without them, also after further faults and a drain. They return at new addresses. |
   | `move_all` | All machines restart at new addresses. |
   | `relay_storm` | One, half or all of the relays are killed or paused during a checkpoint. |
   | `interrupted_notice` | A machine loses power just after SIGTERM, and must rejoin. |

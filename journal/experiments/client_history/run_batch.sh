@@ -17,7 +17,7 @@ run_schedule() {
 }
 
 echo "commit $commit"
-uneven_layouts=(racks4_2_1 racks3_3_2 uneven_racks racks10_1_1) small_layouts=(no_spare6 no_spare7 uniform7)
+uneven_layouts=(racks4_2_1 racks3_3_2 uneven_racks racks10_1_1) small_layouts=(no_spare6 no_spare7 no_spare_split)
 process_ids=() exit_code=0
 run_schedule "$seed" fleet12_no_spare & process_ids+=($!)
 run_schedule $((seed + 1)) "${small_layouts[seed / 10 % 3]}" & process_ids+=($!)
