@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from stepmark.protocol.control import Command
 from tests.simulation.cluster import Cluster, Settings, StepError
-from tests.simulation.scenario_steps import find_agent, has_full_redundancy
+from tests.simulation.scenario_steps import find_agent, has_full_redundancy, stop_and_shut_down
 
 
 def start_job(seed=0, options=(), **settings):
@@ -243,3 +243,15 @@ def test_only_spares_repair():
 
     cluster.run_until(is_repaired)
     assert repairers and repairers <= set(spares)
+
+
+def test_unevaluated_move_of_a_rank_that_a_resize_removes_is_dropped():
+    cluster = start_job()
+    slow_down_rank(cluster, 3, 2.0)
+    cluster.run_until(lambda: cluster.list_events("move"))
+    stop_and_shut_down(cluster)
+    assert [move.rank for move in cluster.checker.newest.diagnostics.speeds.moves] == [3]
+    cluster.checker.permitted_counts = {2}
+    cluster.relaunch_job(workers=2, allowed_changes=("workers",))
+    cluster.run_to_end()
+    assert cluster.checker.newest.finished

@@ -43,8 +43,6 @@ class Moves:
         self, context: CoordinatorContext, history: FailureHistory, record: ControlRecord
     ) -> None:
         self.speeds = record.diagnostics.speeds
-        if record.needs_resharding():  # The other fields describe the old ranks.
-            self.speeds = Speeds(self.speeds.machines)
         self.batch: list[Move] = []
         """The moves that wait for a held checkpoint."""
         self._context = context
@@ -61,6 +59,8 @@ class Moves:
     def plan_batch(
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
     ) -> None:
+        if record.needs_resharding():  # The other fields describe the old ranks.
+            self.speeds = Speeds(self.speeds.machines)
         sample_seconds = self._context.config.speed_sample_seconds
         if record.world_size >= LARGE_JOB_RANKS:
             sample_seconds = max(sample_seconds, CHECK_SECONDS_PER_RANK * record.world_size)

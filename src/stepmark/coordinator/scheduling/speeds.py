@@ -174,7 +174,9 @@ def evaluate_moves(speeds: Speeds, measured: Measurement, step: int) -> Speeds:
     so it counts as heavy only if that happens twice.
     """
     work = measured.work
-    moves = [move for move in speeds.moves if measured.machines[move.rank] != move.source]
+    # A rollback across a resize may have removed a move's rank.
+    moves = [move for move in speeds.moves if move.rank < len(measured.machines)]
+    moves = [move for move in moves if measured.machines[move.rank] != move.source]
     unimproved = {m.rank for m in moves if work[m.rank] > (m.work + m.expected_work) / 2}
     is_typical = len(unimproved) >= HEAVY_BATCH_FRACTION * len(moves)
     weights, machines = dict(speeds.weights), dict(speeds.machines)
