@@ -539,3 +539,39 @@ The checker detects all 23 planted violations. It omits:
 - Whether a node that the record omits was unavailable for three failure timeouts. Any fault of the last 20 s excuses the omission.
 - Whether a job that stopped after a mass notice could have continued, and a notice that is too short for the data: a state has under 15 MB.
 - Codes wider than 8+3, and holder groups. These runs also had no S3 archive.
+
+### With resizes, packed ranks, moving coordinators and relays
+
+| The manual's promise | Episode or client | Check |
+|---|---|---|
+| A job without spares goes on after the losses that it survives, with the same bits. | `lose_ranks`, then faults and a drain while it is packed | `no_progress`, `restored_state`, `output_prefix` |
+| It survives the loss of all coordinators' machines, and may restart at new addresses. | `lose_coordinators`, `move_all` | The same, and `stale_read` |
+| `--join` may name any live machine. | 40% of the clients' commands | Every check of a reply |
+| A killed or stopped relay costs only time. | `relay_storm`, and the other episodes' kills and pauses | `no_progress`, `exit_code` |
+| A resize applies each record once, keeps the output of removed ranks, and is atomic under kills. | `resize`, also with upgrades, rollbacks and imports | `restored_state`, `output_cut`, `export_content`, `worker_count_changed` |
+| `records` and `audit` describe the committed steps. | The readers | `records_content`, `audit_content` |
+| SIGTERM to serving machines moves their data first. | The end of each run on 8 or more machines without racks | `final_result` |
+| A machine that restarts after SIGTERM rejoins. | `interrupted_notice`, the schedule of 80,020 | `no_redundancy` |
+| Jobs of 0.4.0 and of format 5 resume, and `--prestart` changes no bit. | `upgrade`; about a third of the runs | All |
+
+The host had 40 to 190 runnable threads on 32 cores. The runs used 1 to 3 coordinators.
+
+| Source | Seeds | Requests | Faults | Manifests | Violations |
+|---|---|---|---|---|---|
+| `5c43e8db`, earlier episodes | 90,000 to 90,003 | 573 | 80 | 7 | 3 `no_manifest_sample`: the sampler could not yet read format 6. 1 old status without a quorum, which is documented. |
+| `be9f2780` to `010d7f74` | 90,004 to 90,006; 90,010 to 90,033 | 4,705 | 654 | 1,899 | 90,023; 1 fault of the recorder |
+| `5f0db2f8` to `1435d24b` | 90,034 to 90,056; 90,900 | 6,823 | 757 | 2,495 | 90,056 |
+| `1435d24b`, all with `--prestart` | 90,110 to 90,115 | 982 | 140 | 329 | None |
+
+No run lost data or gave a wrong state or output. Two found bugs, which are fixed, each with a test that failed before:
+
+- 90,023: a job waited instead of packing its ranks. On a machine without storage or a coordinator, the first agent hosts the witness.
+  The extra agent inherited it, waited for its directory's lock, and never reported. The simulator does not run the launcher's code that starts it.
+- 90,056: after a resize from 6 ranks to 1, a stored move of a removed rank crashed the leader three times. The reset of those moves ran
+  before the launch had recorded its worker count.
+
+In 90,024, the job ran too fast after a resize to one rank, and finished in the middle of its schedule. Its only rank is now the slow one.
+The violation of 80,020 did not recur in more than 30 episodes.
+
+The checker detects 28 planted violations. One was at first missed, because it reversed the digests of an export with one rank. With the offset
+of `read_rows` removed from the source, a run reported `restored_state`. These runs had no S3 archive, no DNS name and no `--allow-change workers@STEP`.
