@@ -33,15 +33,15 @@ network has no TCP keepalive.
 **Measured** with 11 ranks of 4 MB on 12 machines of one overloaded host, mostly on 6 contended cores. Steps sleep, so it is a
 control-plane test, and gives no lost time. Sizes are the highest of any machine, in the first and the last sixth of the run.
 
-| | A whole hour, before the fixes above and before relays | The first 44 minutes of an hour with both |
+| | A whole hour, before the fixes above and before relays | A whole hour with both |
 |---|---|---|
-| Faults | 125 losses, 55 notices and 56 killed processes. No original machine remained. | The same mix |
-| Result | Finished without an operator, and its 14,600 steps have the reference's output | Still running |
+| Faults | 125 losses, 55 notices and 56 killed processes. No original machine remained. | 117, 62 and 61. The same. |
+| Result | Finished without an operator, and its 14,600 steps have the reference's output | The same |
 | Notices | All met: 6 s at the median, 28 s at most | One missed, while its data was still moving on starved cores |
-| An agent's descriptors | 114 to 233 | 65 to 63 |
-| An agent's memory | 106 to 192 MB | 81 to 84 MB |
-| A coordinator's memory | 35 to 44 MB | 30 to 41 MB |
-| The record's file | 22 to 39 kB | 19 to 37 kB |
+| An agent's descriptors | 114 to 233 | 65 to 65 |
+| An agent's memory | 106 to 192 MB | 82 to 85 MB |
+| A coordinator's memory | 35 to 44 MB | 34 to 42 MB |
+| The record's file | 22 to 39 kB | 21 to 38 kB |
 | Fragments on one disk | 19 to 20 MB | 19 to 18 MB |
 
 The record and the coordinator still grew at the end, more and more slowly. The record's lists of dead machines are full only after 1,024

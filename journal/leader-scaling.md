@@ -48,11 +48,13 @@ Over sockets, a commit is timed from its command, with uploads that take no time
 | 8,192, before the last changes | 80 | 0.31 | 4.1 to 4.4 | 3.8 to 4.0 | 1.7 | Not run |
 | 8,192 | 140 to 195 | 0.35 | 6.1 to 9.6 | 3.8 to 5.3 | Not reached | False failures, again and again |
 | 16,384 | 130 to 160 | 0.49 | 11.5 to 16.7 | 10.2 to 11.0 | Not reached | The same |
+| **16,384, on an idle 32-core AMD EPYC VM** | | 0.64 | 8.7, 9.6, 7.9 | 8.5, 9.5, 7.8 | 3.8 | No false failure in 10 minutes, at 0.66 of a core |
 
-In the first row a busy leader got only a third of a core, and the emulated machines were as short of time. So these runs do not show
-what a leader with its own core does. They do show that it does not recover while it has less time than its reports need.
-**The targets of 3 s for a commit and 2 s for an election at 16,384 ranks are not met.** The commit's CPU time suggests that a quiet
-machine would miss the first too. About half of the leader's time goes into decoding and applying reports.
+In the first row a busy leader got only a third of a core, and the emulated machines were as short of time. The loaded runs show
+that it does not recover while it has less time than its reports need. Only in the last row did it have its own core. There `status` took
+1.2 to 1.9 s, and a standby took over from a killed leader in 5.0 s.
+**The targets of half a core, 3 s for a commit and 2 s for an election at 16,384 ranks are not met.** The leader's one core bounds all
+three. About half of the leader's time goes into decoding and applying reports.
 
 | Milestones of 4,096 ranks | Last upload to commit, s | The commit's CPU time, s | Memory, GB |
 |---|---|---|---|

@@ -82,6 +82,16 @@ disk that gave about 1.8 GB/s in the instrumented run below, or 3.5 s for one pa
 The targets were twice a cold restore, and no longer than DCP. Three of seven runs met the first, and none the second: the resize took 1.04 to 2.1 times as long as
 DCP with `get_state_dict`. The cold restore's download begins while the job still imports PyTorch, which this table does not count. From the launch, the resize took 0.8 to 1.6 times as long as it.
 
+On an idle 32-core AMD EPYC VM, three alternating rounds gave:
+
+| Measured seconds | After the set-up | From the launch |
+|---|---|---|
+| Cold restore | 2.9, 1.9, 2.0 | 7.4, 6.7, 6.7 |
+| Resize | 4.6, 4.5, 4.6 | 9.4, 8.7, 9.2 |
+| DCP, with `get_state_dict` | 3.5, 3.4, 3.3 | 7.2, 7.1, 6.9 |
+
+From the launch, the resize takes 1.3 times a cold restore, and after the set-up 1.6 to 2.4 times. **It takes 1.3 times as long as DCP either way.** The export took 21 s.
+
 One instrumented run, before [the digests passed through the page cache](resizing.md#time), took 9.2 s. The block digests took 3.6 s, the plan 0.3 s, the range reads 3.5 s and the
 restore of the assembled snapshot 0.6 s. A worker used 1.3 s of CPU time. DCP reads its files once, and has no checksums, network or encryption.
 

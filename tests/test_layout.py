@@ -1,11 +1,13 @@
 """Imports point one way, also those inside functions."""
 
 import ast
+import subprocess
+import sys
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
 LAYERS = [
-    {"errors", "backoff", "compatibility", "encoding"},
+    {"errors", "backoff", "compatibility", "encoding", "input_versions"},
     {"arguments", "retries", "files", "system_calls", "transport"},
     {"quorum", "state", "exchange"},
     {"protocol", "data"},
@@ -49,3 +51,11 @@ def test_packages_import_only_from_earlier_layers():
         ]
     assert not violations
     assert packages == LAYER_INDEXES.keys()
+
+
+def test_nodes_and_commands_do_not_import_numpy():
+    """Its import starts a thread for each core, which took 1.2 s of CPU time in each agent."""
+    modules = ["agent.node", "agent.repair_node", "coordinator.node", "relay.node", "cli.main"]
+    imports = ", ".join(f"stepmark.{name}" for name in [*modules, "storage.startup"])
+    script = f"import sys, {imports}; sys.exit('numpy' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 0

@@ -11,8 +11,7 @@ See journal/prestart.md.
 
 from dataclasses import dataclass
 
-from stepmark.data.order.sampler_version import LATEST_SAMPLER_VERSION
-from stepmark.data.rules import LATEST_RULES_VERSION
+from stepmark.input_versions import LATEST_RULES_VERSION, LATEST_SAMPLER_VERSION
 from stepmark.protocol.agent import AgentDirective, Assignment
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.prestart import Forecast, PrestartReport, select_input_versions

@@ -10,9 +10,8 @@ import os
 from collections.abc import Mapping
 
 from stepmark.errors import MismatchError
+from stepmark.input_versions import LATEST_RULES_VERSION
 
-# Increment for a new rule once jobs of this version exist. Never change an existing rule.
-LATEST_RULES_VERSION = 4
 RULES_VERSION_VARIABLE = "STEPMARK_RULES_VERSION"
 """An environment variable, so that a worker's child processes inherit the version."""
 

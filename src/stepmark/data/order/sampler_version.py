@@ -4,9 +4,8 @@ import os
 from collections.abc import Mapping
 
 from stepmark.errors import MismatchError
+from stepmark.input_versions import LATEST_SAMPLER_VERSION
 
-# Increment for any change that gives some dataset another order, block boundaries included.
-LATEST_SAMPLER_VERSION = 2
 SAMPLER_VERSION_VARIABLE = "STEPMARK_SAMPLER_VERSION"
 """An environment variable, so that a worker's child processes inherit the version."""
 
