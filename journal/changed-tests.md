@@ -507,3 +507,9 @@ Accepted as equally strict: the other rows from "Late disks and late notices" to
 - `fail_worker` hangs no worker of a job that was resized to one rank, as it never did in a job that began with one.
 - `test_status_names_recorded_variables_during_an_election` adds its variable in `FailureRecorder`, which now writes that field.
 - `test_larger_loss_deletes_nothing_and_runs_no_older_step` requires the exact `loss` instead of any of several messages.
+
+## A skipped checkpoint
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_job_survives_the_loss_of_three_of_twelve_machines` | Step 15 is a milestone | It waits for the commit of step 15. On a loaded machine the job passed that step while step 10 was still uploading, and so took no snapshot there. The faults and assertions are the same. |

@@ -25,6 +25,7 @@ def destroy_machines(machines, indexes):
 def test_job_survives_the_loss_of_three_of_twelve_machines(machines, job):
     """Machine 0 has the only coordinator. Of the others, those with a rank are lost first."""
     options = ("--storage-nodes", 12, "--coordinators", 1, "--checkpoint-steps", 5)
+    options += ("--milestone-steps", 15)  # Otherwise an unfinished upload of step 10 skips it.
     for control in (job, machines):
         control.configure(grow_at=[1, 2])  # The part of rank 1 gets 8+3, and the others 1+3.
     job.run()
