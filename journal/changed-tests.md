@@ -513,3 +513,20 @@ Accepted as equally strict: the other rows from "Late disks and late notices" to
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `test_job_survives_the_loss_of_three_of_twelve_machines` | Step 15 is a milestone | It waits for the commit of step 15. On a loaded machine the job passed that step while step 10 was still uploading, and so took no snapshot there. The faults and assertions are the same. |
+
+## Second reading of the changes from `be9f2780` to `69cf023e`
+
+A model that wrote none of these changes read every changed line under `tests`, and ran no test. No test was deleted, and none is weaker.
+
+| Test | Verdict |
+|---|---|
+| `test_job_survives_the_loss_of_three_of_twelve_machines` | As strict. `decide_checkpoint` skips a checkpoint of `--checkpoint-steps` after `PERMIT_WAIT_SECONDS`, but waits at a milestone. That method is unchanged since 0.4.0, whose manual describes the skip. |
+| `test_prestarted_memory_is_used_but_not_part_of_the_peak` | Exact instead of within 5 MB. The process sizes are now stubbed, so it checks only the arithmetic; `test_memory_usage.py` measures real processes. |
+| `test_leadership_release_keeps_the_addresses_of_the_other_coordinators` | As strict. It checks the relays' addresses instead of a removed field, and the added host must still become the leader. |
+| `test_frame_parser.py` | As strict. The same mutations and invalid ports apply to an offer's address. |
+| The simulated job's `input_fingerprint` | As strict. It is empty again, as at `e1dbadc2`. The versions were constant before too, so no seed had a mismatch. |
+| `test_two_old_images_of_an_earlier_launch_are_ignored_and_join_once_empty`, `start_long_held_step` | Stricter. These are the two corrections of the previous reading. |
+| `test_lost_rank_runs_on_another_machine_until_one_joins`, `test_only_the_relay_connects_and_the_job_survives_its_pause_and_death` | Stricter. They add an assertion or a fault. |
+| `test_setup_that_fails_beside_the_worker_is_no_failure`, `test_file_that_changes_after_an_early_read_is_reported` | Stricter. They keep their cases and add one. |
+| The relay's planted bug in `audit/planted_bugs.py` | As strict. Its first fault is unchanged, and two follow it. |
+| `test_forecast_is_compared_with_the_assignment`, `test_layout.py` | As strict. The first passes a new argument, and the second puts a new module into the lowest layer. |
