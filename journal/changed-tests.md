@@ -530,3 +530,12 @@ A model that wrote none of these changes read every changed line under `tests`, 
 | `test_setup_that_fails_beside_the_worker_is_no_failure`, `test_file_that_changes_after_an_early_read_is_reported` | Stricter. They keep their cases and add one. |
 | The relay's planted bug in `audit/planted_bugs.py` | As strict. Its first fault is unchanged, and two follow it. |
 | `test_forecast_is_compared_with_the_assignment`, `test_layout.py` | As strict. The first passes a new argument, and the second puts a new module into the lowest layer. |
+
+## Other platforms
+
+Not yet read by a model that did not write the change.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_memory_for_a_milestone_does_not_grow_with_its_parts` | Its objects have sizes of 2,000 bytes instead of 100 | The bound is the same. On Python 3.15 the sizes left the cache of small integers between its two samples. |
+| `test_stored_library_job_resumes_to_the_expected_bits`, for `e1dbadc` | `--allow-change dependencies` | That job stores the version of every loaded library, and the platforms have other versions of PyTorch. The bits are still compared. |

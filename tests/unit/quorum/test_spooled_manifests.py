@@ -51,7 +51,9 @@ def test_spooled_checkpoints_are_repaired_rolled_back_and_served_like_others(tmp
 
 
 @pytest.mark.parametrize("is_new_leader", [False, True])
-def test_memory_for_a_milestone_does_not_grow_with_its_parts(tmp_path, is_new_leader):
+def test_memory_for_a_milestone_does_not_grow_with_its_parts(tmp_path, monkeypatch, is_new_leader):
+    # Python 3.15 caches the integers up to 1,024, so small sizes would take memory only later.
+    monkeypatch.setattr("tests.unit.quorum.synthetic_records.SEGMENT_BYTES", 2000)
     spool, sizes = DiskSpool(str(tmp_path)).store_content, []
     record, catalog = create_record(1000), EMPTY_CATALOG
     tracemalloc.start()
