@@ -1,5 +1,6 @@
 """A leader keeps only its newest checkpoints in memory."""
 
+import contextlib
 import gc
 import os
 import random
@@ -81,10 +82,13 @@ def test_spool_frees_unused_segments_and_detects_damage(tmp_path, monkeypatch):
     os.pwrite(descriptor, b"F", 0)
     with pytest.raises(RuntimeError, match="does not match its checksum"):
         first()
+    # Another thread may reuse the descriptor's number, so compare the file that it refers to.
+    link_path = f"/proc/self/fd/{descriptor}"
+    assert os.path.realpath(link_path).startswith(str(tmp_path))
     del first
     gc.collect()
-    with pytest.raises(OSError, match="Bad file descriptor"):
-        os.fstat(descriptor)
+    with contextlib.suppress(FileNotFoundError):  # realpath races with that thread's close.
+        assert not os.path.realpath(link_path).startswith(str(tmp_path))
 
 
 def test_content_stays_in_memory_without_a_usable_disk(tmp_path):
