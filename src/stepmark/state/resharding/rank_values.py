@@ -1,5 +1,6 @@
 """The values that the job's `reshard` functions compute, in place of those of a snapshot."""
 
+import json
 from collections.abc import Collection
 from itertools import compress
 from typing import Any
@@ -13,7 +14,14 @@ from stepmark.state.resharding.old_values import find_entry
 from stepmark.state.resharding.parts import list_descendants
 from stepmark.state.snapshot.builder import Builder, match_targets
 from stepmark.state.snapshot.capture import Capture
-from stepmark.state.snapshot.format import Array, Composite, Structure, get_node_index
+from stepmark.state.snapshot.format import (
+    Array,
+    AttributeTable,
+    Composite,
+    Scalar,
+    Structure,
+    get_node_index,
+)
 from stepmark.state.snapshot.origins import Origins, requires_target
 from stepmark.state.snapshot.paths import (
     ATTRIBUTES,
@@ -41,6 +49,9 @@ def remove_values(
     for key, (container, position) in entries.items():
         indexes = list_descendants(structure, [container.items[position]])
         origins[key] = {structure.origins[i] for i in indexes & structure.origins.keys()}
+        for table in structure.attributes:
+            if table.owner in indexes and nodes[table.owner].kind == "object":
+                _check_attributes(structure, table, key, process_local)
     for key, (container, position) in entries.items():
         if (index := get_node_index(container.items[position])) in structure.origins:
             _remove_loaded_attributes(structure, index)
@@ -57,6 +68,35 @@ def remove_values(
     kept_indexes |= list_descendants(structure, [structure.cursor, structure.global_generators])
     _remove_nodes(structure, previous_indexes - kept_indexes)
     return origins
+
+
+def _check_attributes(
+    structure: Structure, table: AttributeTable, key: str, process_local: Collection[str]
+) -> None:
+    """Refuse the changed attributes of an object that the function for `key` cannot see.
+
+    It sees those whose name is a key of the `state_dict`, and the containers and arrays in it.
+    """
+    nodes: list[Any] = structure.nodes
+    state_dict = nodes[table.owner].items[0]
+    prefix = f"state/{structure.origins.get(table.owner, key)}{ATTRIBUTES}"
+    covered_paths = set(process_local)
+    if (index := get_node_index(state_dict)) is not None:
+        covered_paths.update(path for path, _ in list_children(nodes, nodes[index], prefix))
+    indexes = list_descendants(structure, [state_dict], follows_tables=False)
+    paths = [
+        path
+        for path, value in list_children(nodes, nodes[table.values[0]], prefix)
+        if (index := get_node_index(value)) not in indexes or type(nodes[index]) is Scalar
+    ]
+    paths += (join_path(prefix, name) for name in (*table.deleted_names, *(table.digests or ())))
+    if paths := [path for path in paths if path not in covered_paths]:
+        raise MismatchError(
+            f"reshard[{key!r}] gets only a state_dict, which has no key for these attributes that "
+            f"the steps have changed: {json.dumps(paths, ensure_ascii=False)}. Add those that "
+            "load_state_dict sets, or that may start afresh, to process_local. Return the others "
+            "from state_dict under their names, and commit a checkpoint with the old worker count"
+        )
 
 
 def _remove_attributes(structure: Structure, names: Collection[str]) -> None:
