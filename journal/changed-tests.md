@@ -9,6 +9,7 @@ behaviour is gone. Files that only gained tests or follow a renamed interface ar
 
 | Test | Cause | Verdict |
 |---|---|---|
+| `test_commands_on_one_host_share_a_domain`: the expected failure became three tests | Two host names on one machine are refused | Strict: it used two loopback addresses one after the other. The new tests run both commands at once, and containers keep an expected failure. |
 | `pass_gate`, `early_write_job`: no wait for a permit in a reference step | The commit waits for that step | Strict: the tests still assert the exact committed steps |
 | `test_prefetched_batches_are_not_skipped`: the gate is one step later | The same | Strict: 8 batches are still prefetched at the snapshot |
 | `omit_state`, `checked_jobs`: the defect is in `os.environ` | Loop variables are saved | Strict: the rank and the step are still named |

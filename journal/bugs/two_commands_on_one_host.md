@@ -6,7 +6,15 @@ unreadable.
 **Cause.** The default domain was `HOST:PORT`.
 
 **Fix.** It is `--host`. On `127.0.0.1` and `localhost`, which no other machine can join, each command still counts as one,
-as the nodes of `run` do. One machine under two host names is not detected.
+as the nodes of `run` do.
+
+**Two host names.** Each command binds an abstract Unix socket that names its job and its domain, and reads the others from
+`/proc/net/unix`. A command without `--failure-domain` is refused if it finds another domain, and the message gives the option.
+Only one kernel can list such a socket, so cloned virtual machines are never refused. Loopback addresses are exempt: a cluster
+on them is on one machine by construction. Adopting the other command's domain was rejected, because it would depend on the order of the starts.
+
+**Still open** for containers with separate networks. All that they have in common is the boot id, and virtual machines that were
+restored from one memory image have that too. Nothing that a process can read separates the two cases.
 
 | Default that was rejected, by reasoning | Why |
 |---|---|
@@ -14,7 +22,7 @@ as the nodes of `run` do. One machine under two host names is not detected.
 | `/etc/machine-id` | Machines from one image often share it, so a whole fleet would be one domain. Many containers lack it. |
 | The system's host name | It is the default of `--host` already. Containers on one host have different ones. |
 
-**Test.** `tests/unit/launch/test_default_failure_domain.py`. The script holds.
+**Test.** `tests/unit/launch/test_default_failure_domain.py`, with an expected failure for the containers. The script holds.
 
 **Cost.** A cluster whose commands all run on one other address takes no checkpoint until they get distinct
 `--failure-domain` names. The audit's deployment now passes them.

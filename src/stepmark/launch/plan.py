@@ -17,6 +17,7 @@ from stepmark.arguments import digest_arguments, format_arguments
 from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
+from stepmark.launch.colocation import register_failure_domain
 from stepmark.protocol.address_file import write_addresses
 from stepmark.protocol.config import (
     JobConfig,
@@ -252,6 +253,7 @@ def plan_machine(
     plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
     plan.job_id, plan.bind_host = job_id, options.bind_host
     plan.failure_domains = _merge_failure_domains(run_dir, options)
+    register_failure_domain(resources, options.credentials, host, plan.failure_domains.get(host))
 
     # No other machine reaches LOOPBACK, so each command there counts as one, as in a local run.
     domain = plan.failure_domains.get(host, None if host in LOOPBACK_HOSTS else host)
