@@ -212,16 +212,27 @@ class LoopState:
         """Return the iterator that Worker.steps hands to the loop."""
 
         def iterate_batches() -> Iterator[BatchT]:
-            self._start_loop(get_iterator())
-            if self._saved_callables:  # The first step may install them again.
+            self.start_loop(get_iterator())
+            if self._saved_callables:
                 yield from itertools.islice(batches, 1)
-                owners = self._origins.list_owners(self._read_state().graph)
-                check_callables(self._saved_callables, describe_callables(list_callables(owners)))
+                self.check_first_step()
             yield from batches
 
         iterator = iterate_batches()
         get_iterator = weakref.ref(iterator)  # A loop that is left must free it at once.
         return iterator
+
+    def start_loop(self, iterator: Any = None) -> None:
+        """Call it at the first request of a batch. `iterator` is None in a framework's loop."""
+        if self._initial_callables is None:
+            self._start_loop(iterator)
+
+    def check_first_step(self) -> None:
+        """Call it after a step. The first may install the snapshot's hooks and functions again."""
+        if saved_callables := self._saved_callables:
+            self._saved_callables = {}
+            owners = self._origins.list_owners(self._read_state().graph)
+            check_callables(saved_callables, describe_callables(list_callables(owners)))
 
     @suspend_garbage_collection()
     def capture_snapshot(self, cursor: object) -> Capture:

@@ -1,4 +1,7 @@
-"""The loop behind Worker.steps: hands out batches, and takes snapshots between them."""
+"""The loop of one rank: hands out batches, and takes snapshots between them.
+
+Worker.steps iterates over it. An adapter for a framework calls begin_step, end_step and close.
+"""
 
 import sys
 import time
@@ -58,7 +61,8 @@ class StepLoop(Generic[BatchT]):
         rules: ReshardingRules,
     ) -> None:
         """Restore the state and the input position."""
-        self.in_step = self.is_abandoned = False
+        self.in_step = self.is_abandoned = self._has_started = False
+        self._start_time, self._overlaps_checkpoint = 0.0, False
         self._session = session
         self._state = state
         self._source = source
@@ -107,9 +111,107 @@ class StepLoop(Generic[BatchT]):
             session.set_activity("stepping")
             session.link.send(ProgressMessage())
 
-    def iterate_batches(self) -> Iterator[BatchT]:
+    @property
+    def step(self) -> int:
+        """The number of steps that have been applied."""
+        return self._session.step
+
+    def is_at_end(self) -> bool:
+        return self._session.machine.is_at_end()
+
+    def begin_step(self) -> BatchT:
+        """Return the next batch, or raise EndOfInput. The caller must then call `close`."""
         session, machine = self._session, self._session.machine
-        if self._restored_generators:  # The code since worker.steps had run before the snapshot.
+        self._check_between_steps("begin_step")
+        self._start_stepping()
+        if machine.is_at_end():
+            raise EndOfInput
+        session.timer.begin_step()
+        try:
+            batch = self._source.fetch_batch()
+        except EndOfInput:
+            self._snapshots.end_step()
+            self._replay.end_input()
+            self._execute_actions(machine.end_input())
+            raise
+        machine.begin_step()
+        session.timer.end_input()
+        machine.step_count = self._source.get_step_count()
+        session.check_fence()
+        self._replay.begin_step(batch)
+        self.in_step = True
+        return batch
+
+    def end_step(self) -> None:
+        """Count the batch as applied. A snapshot may follow, so the state must be complete."""
+        session, machine = self._session, self._session.machine
+        if not self.in_step:
+            raise UsageError("end_step() was called without begin_step()")
+        self.in_step = False
+        self._state.check_first_step()
+        reshard_modules()
+        session.check_fence()
+        self._snapshots.end_step()  # The agent must hear of a snapshot before its digests.
+        session.program.check_imports()  # Its error is more specific than the replay check's.
+        self._replay.end_step(self._snapshots.copier)
+        if session.config.job.trace_state:
+            self._trace_state()
+        self._execute_actions(machine.end_step())
+        end_time = time.perf_counter()
+        session.cost.add_collective(session.timer.end_step(self._overlaps_checkpoint))
+        session.set_activity("stepping")  # The gate's lease depends on this step's duration.
+        session.page.set_totals(session.timer.totals)
+        session.cost.add_step(end_time - self._start_time, self._overlaps_checkpoint)
+        if not machine.is_at_end():
+            self._execute_actions(machine.decide_checkpoint())
+        self._start_time, self._overlaps_checkpoint = end_time, machine.is_uploading()
+
+    def close(self) -> None:
+        """Call it after the last step. It returns once the final checkpoint has committed."""
+        self._check_between_steps("close")
+        self._start_stepping()
+        if not self.is_at_end():
+            raise UsageError(
+                f"the loop was closed at step {self.step}, before its end; to stop early, call "
+                "worker.finish() on every rank"
+            )
+        self._execute_actions(self._session.machine.commit_final_checkpoint())
+        self._source.close()
+        record_loop_boundary()
+        self._session.set_activity("finishing")
+
+    def iterate_batches(self) -> Iterator[BatchT]:
+        """The request for a batch ends the step of the previous one."""
+        is_first_step = True
+        while True:
+            try:
+                batch = self.begin_step()
+            except EndOfInput:
+                break
+            trace, is_first_step = ConsumerTrace() if is_first_step else None, False
+            try:
+                yield batch
+            except GeneratorExit:
+                self.in_step, self.is_abandoned = False, True
+                raise
+            finally:
+                is_unapplied = trace is not None and trace.stop_tracing()
+            if is_unapplied:
+                raise UsageError(_READ_AHEAD_ERROR)
+            self._check_not_collected(batch)
+            self.end_step()
+        self.close()
+
+    def _check_between_steps(self, method: str) -> None:
+        if self.in_step:
+            raise UsageError(f"{method}() was called before end_step() of step {self.step}")
+
+    def _start_stepping(self) -> None:
+        if self._has_started:
+            return
+        self._has_started, session = True, self._session
+        self._state.start_loop()
+        if self._restored_generators:  # The code since the restore had run before the snapshot.
             set_global_states(self._restored_generators)
         if self._restore_source_generators:
             self._restore_source_generators()
@@ -119,50 +221,8 @@ class StepLoop(Generic[BatchT]):
             self._wait_for_resize()
         session.cleanup.enter_context(disable_persistent_workers())
         record_loop_boundary()
-        machine.start_stepping(len(self._replay.reference_steps))
-        start_time, overlaps_checkpoint = time.perf_counter(), False
-        is_first_step = True
-        while not machine.is_at_end():
-            session.timer.begin_step()
-            try:
-                batch = self._source.fetch_batch()
-            except EndOfInput:
-                self._snapshots.end_step()
-                self._replay.end_input()
-                self._execute_actions(machine.end_input())
-                break
-            machine.begin_step()
-            session.timer.end_input()
-            machine.step_count = self._source.get_step_count()
-            session.check_fence()
-            self._replay.begin_step(batch)
-            self.in_step = True
-            trace, is_first_step = ConsumerTrace() if is_first_step else None, False
-            try:
-                yield batch
-            except GeneratorExit:
-                self.is_abandoned = True
-                raise
-            finally:
-                self.in_step = False
-                is_unapplied = trace is not None and trace.stop_tracing()
-            if is_unapplied:
-                raise UsageError(_READ_AHEAD_ERROR)
-            self._check_not_collected(batch)
-            reshard_modules()
-            self._end_step()
-            end_time = time.perf_counter()
-            session.cost.add_collective(session.timer.end_step(overlaps_checkpoint))
-            session.set_activity("stepping")  # The gate's lease depends on this step's duration.
-            session.page.set_totals(session.timer.totals)
-            session.cost.add_step(end_time - start_time, overlaps_checkpoint)
-            if not machine.is_at_end():
-                self._execute_actions(machine.decide_checkpoint())
-            start_time, overlaps_checkpoint = end_time, machine.is_uploading()
-        self._execute_actions(machine.commit_final_checkpoint())
-        self._source.close()
-        record_loop_boundary()
-        session.set_activity("finishing")
+        session.machine.start_stepping(len(self._replay.reference_steps))
+        self._start_time = time.perf_counter()
 
     def _execute_actions(self, actions: Iterator[WorkerAction]) -> None:
         session = self._session
@@ -237,16 +297,6 @@ class StepLoop(Generic[BatchT]):
                 "A batch counts as applied when the next batch is requested."
             )
         self._unread_batch = weakref.ref(batch)
-
-    def _end_step(self) -> None:
-        session = self._session
-        session.check_fence()
-        self._snapshots.end_step()  # The agent must hear of a snapshot before its digests.
-        session.program.check_imports()  # Its error is more specific than the replay check's.
-        self._replay.end_step(self._snapshots.copier)
-        if session.config.job.trace_state:
-            self._trace_state()
-        self._execute_actions(session.machine.end_step())
 
     def _trace_state(self) -> None:
         session = self._session

@@ -6,7 +6,6 @@ from contextlib import contextmanager
 from functools import cached_property
 from typing import Any, TypeVar, cast, overload
 
-from stepmark.data.arguments import check_strings
 from stepmark.data.rules import apply_rule
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
@@ -15,10 +14,11 @@ from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.nested import ROOT_PATH, list_nodes, replace_leaves
 from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
-from stepmark.state.resharding.request import ReshardFunctions, check_reshard_functions
+from stepmark.state.resharding.request import ReshardFunctions
 from stepmark.state.torch.sharding import reshard_modules
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import find_calling_module
+from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.resharding import ReshardingRules
@@ -127,42 +127,11 @@ class Worker:
             reshard: By key path, a function that such a resume calls with the old ranks' values
                 (`stepmark.OldValues`). It returns this rank's value, and must be deterministic.
         """
-        session = self._session
-        session.check_fence()
-        if self._loop:
-            raise UsageError("worker.steps() was called twice; use Loader(epochs=N) for epochs")
-        if not isinstance(state, dict | list):
-            raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
-        check_strings("unverified_keys", unverified_keys)
-        check_strings("process_local", process_local)
-        check_strings("replicated_keys", replicated_keys)
-        check_reshard_functions(reshard)
-        source = RangeSource(loader) if isinstance(loader, range) else loader
-        if not hasattr(source, "fetch_batch"):
-            raise UsageError(
-                f"loader must be a stepmark.Loader or a range, got {type(loader).__name__}; for "
-                "PyTorch, wrap a StatefulDataLoader in stepmark.integrations.torch.TorchLoader"
-            )
-        if session.assignment.start_step is not None:
-            prefault_state(state)  # Before the wait for the other ranks.
-        disable_script_optimizer()
-        require_static_shapes(process_local)
-        reshard_modules()
-        program = "{args} {code}".format_map(session.assignment.environment)
-        declarations = Declarations(tuple(process_local), covers_all=not save_variables)
-        list_verified = getattr(source, "list_verified_objects", tuple)
-        loop_state = LoopState(
-            state,
-            program,
-            is_job_module,
-            declarations,
-            list_verified,
-            session.accepted_changes,
-            find_calling_module(),
+        options = LoopOptions(
+            unverified_keys, process_local, save_variables, replicated_keys, reshard
         )
-        rules = ReshardingRules(replicated_keys, reshard)
-        self._loop = StepLoop(session, loop_state, source, unverified_keys, rules)
-        return loop_state.wrap_batches(self._loop.iterate_batches())
+        loop, loop_state = self._open_loop(state, loader, options, find_calling_module())
+        return loop_state.wrap_batches(loop.iterate_batches())
 
     def all_reduce(self, value: ValueT) -> ValueT:
         """Return the sum over all ranks of a number, NumPy or JAX array, or tensor.
@@ -230,6 +199,46 @@ class Worker:
         finally:
             hashers.is_enabled = was_enabled
 
+    def _open_loop(
+        self,
+        state: object,
+        loader: Any,
+        options: LoopOptions,
+        loop_module: str = "",
+        framework_objects: Collection[object] = (),
+    ) -> tuple[StepLoop[Any], LoopState]:
+        session = self._session
+        session.check_fence()
+        if self._loop:
+            raise UsageError("worker.steps() was called twice; use Loader(epochs=N) for epochs")
+        if not isinstance(state, dict | list):
+            raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
+        source = RangeSource(loader) if isinstance(loader, range) else loader
+        if not hasattr(source, "fetch_batch"):
+            raise UsageError(
+                f"loader must be a stepmark.Loader or a range, got {type(loader).__name__}; for "
+                "PyTorch, wrap a StatefulDataLoader in stepmark.integrations.torch.TorchLoader"
+            )
+        if session.assignment.start_step is not None:
+            prefault_state(state)  # Before the wait for the other ranks.
+        disable_script_optimizer()
+        require_static_shapes(options.process_local)
+        reshard_modules()
+        program = "{args} {code}".format_map(session.assignment.environment)
+        list_verified = getattr(source, "list_verified_objects", tuple)
+        loop_state = LoopState(
+            state,
+            program,
+            is_job_module,
+            Declarations(tuple(options.process_local), covers_all=not options.save_variables),
+            lambda: [*list_verified(), *framework_objects],
+            session.accepted_changes,
+            loop_module,
+        )
+        rules = ReshardingRules(options.replicated_keys, options.reshard)
+        self._loop = StepLoop(session, loop_state, source, options.unverified_keys, rules)
+        return self._loop, loop_state
+
     def _check_in_step(self, method: str) -> None:
         self._session.check_fence()
         self._check_loop_not_abandoned()
@@ -267,6 +276,21 @@ class Worker:
 
             return cast(ValueT, replace_leaves(result, apply_strides))
         return result
+
+
+def open_loop(
+    worker: Worker,
+    state: object,
+    source: BatchSource[BatchT],
+    options: LoopOptions,
+    framework_objects: Collection[object] = (),
+) -> StepLoop[BatchT]:
+    """Like Worker.steps, for an adapter that calls begin_step, end_step and close itself.
+
+    Only the variables of the job's own modules are checked. `framework_objects` count by identity
+    there, so `state` must hold each of their attributes on which a later step depends.
+    """
+    return worker._open_loop(state, source, options, framework_objects=framework_objects)[0]
 
 
 def get_session(worker: Worker) -> Session:

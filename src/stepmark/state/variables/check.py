@@ -98,13 +98,17 @@ class VariableCheck:
             if name in self._alias_names
         }
 
-    def start_loop(self, graph: Graph, batches: Iterator[Any]) -> list[str]:
-        """Call at the request for the first of `batches`. Return the names that lost a file."""
-        wrappers = [] if self._declarations.covers_all else find_wrappers(batches)
+    def start_loop(self, graph: Graph, batches: Iterator[Any] | None) -> list[str]:
+        """Call at the request for the first of `batches`. Return the names that lost a file.
+
+        `batches` is None if a framework runs the loop. Its own frames are not checked.
+        """
+        is_unchecked = self._declarations.covers_all
+        wrappers = [] if batches is None or is_unchecked else find_wrappers(batches)
         self._wrapper_ids = set(map(id, wrappers))
         self._environment = EnvironmentCheck()
         self.report_names([*list_names(wrappers), *self._list_loader_names(graph)])
-        if not self._is_released:
+        if batches is not None and not self._is_released:
             self.scopes.add_loop_frames()
         variables = () if self._declarations.covers_all else self.scopes.list_variables()
         self._shared_instances = SharedInstances(variables, self._origins, self._is_job_module)

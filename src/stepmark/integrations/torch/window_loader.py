@@ -1,0 +1,93 @@
+"""The input of a framework that accumulates gradients: one batch for each optimizer update."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from stepmark.data.batch import Batch
+from stepmark.data.source import InputContext
+from stepmark.errors import DataError, MismatchError
+from stepmark.integrations.torch.batch_reader import NO_IDS
+from stepmark.integrations.torch.loader import TorchLoader
+from stepmark.protocol.fingerprint import describe_differences
+
+_POSITION_SETTINGS = ("batch_size", "steps_per_epoch", "accumulation_steps")
+"""A framework derives its epoch and its schedule from these and the step."""
+
+
+class WindowLoader:
+    """`batch.records` is a list of `window_size` microbatches, or of fewer at an epoch's end.
+
+    Every epoch must have the same number of microbatches, and every rank must have each of them.
+    """
+
+    def __init__(self, loader: TorchLoader, window_size: int, max_steps: int | None = None) -> None:
+        self._loader, self._window_size, self._max_steps = loader, window_size, max_steps
+        self._step = self._step_count = self._epoch_length = self.epoch_steps = 0
+
+    def open(self, context: InputContext) -> None:
+        self._saved_fingerprint = context.saved_fingerprint
+        # The reference digests are those of windows. The replay check compares them.
+        self._loader.open(replace(context, reference_batches=()))
+        self._epoch_length = int(self._loader.get_fingerprint()["steps_per_epoch"])
+        if not self._epoch_length:
+            raise DataError("the training loader has no batches")
+        self.epoch_steps = -(-self._epoch_length // self._window_size)
+        self._step_count = self._loader.get_step_count() // self._epoch_length * self.epoch_steps
+        if self._max_steps is not None:
+            self._step_count = min(self._step_count, self._max_steps)
+
+    def get_fingerprint(self) -> dict[str, str]:
+        return self._loader.get_fingerprint() | {"accumulation_steps": str(self._window_size)}
+
+    def get_step_count(self) -> int:
+        return self._step_count
+
+    def locate_step(self, step: int) -> tuple[int, int]:
+        """Return the epoch, and the index in it of the step's first microbatch."""
+        epoch, window_index = divmod(step, self.epoch_steps)
+        return epoch, window_index * self._window_size
+
+    def start(self, step: int, cursor: Any) -> None:
+        if step:
+            self._check_position_settings()
+        self._step = step
+        epoch, index = self.locate_step(step)
+        self._loader.start(epoch * self._epoch_length + index, cursor)
+
+    def fetch_batch(self) -> Batch:
+        epoch, first_index = self.locate_step(self._step)
+        microbatches = []
+        for index in range(first_index, min(first_index + self._window_size, self._epoch_length)):
+            microbatch = self._loader.fetch_batch()
+            if microbatch.records is None or microbatch.epoch != epoch:
+                raise DataError(
+                    f"the training loader ended after {index} batches of epoch {epoch}; it must "
+                    f"have {self._epoch_length} batches in every epoch and on every rank"
+                )
+            microbatches.append(microbatch.records)
+        self._step += 1
+        return Batch(self._step - 1, epoch, NO_IDS, microbatches)
+
+    def get_cursor(self) -> object:
+        return self._loader.get_cursor()
+
+    def save_generators(self) -> Callable[[], None]:
+        return self._loader.save_generators()
+
+    def list_verified_objects(self) -> list[object]:
+        return self._loader.list_verified_objects()
+
+    def close(self) -> None:
+        self._loader.close()
+
+    def _check_position_settings(self) -> None:
+        saved, current = (
+            {name: fingerprint.get(name, "") for name in _POSITION_SETTINGS}
+            for fingerprint in (self._saved_fingerprint, self.get_fingerprint())
+        )
+        if differences := describe_differences(saved, current, is_overridable=False):
+            raise MismatchError(
+                f"the framework cannot continue its epoch with other settings: {differences}. "
+                "Keep them, or start a new job from the result of `stepmark export --weights`"
+            )
