@@ -72,6 +72,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [torch-loader.md](torch-loader.md) | Resuming another library's loader |
 | [command-timings.md](command-timings.md) | Commands on large runs |
 | [measuring.md](measuring.md) | How the benchmark measures and checks |
+| [cost-estimator.md](cost-estimator.md) | Estimators of C, and the checkpoints that they need |
 | [peer-comparison.md](peer-comparison.md) | Lost time against PyTorch on 20 machines |
 | [comparison-64.md](comparison-64.md) | Lost time against PyTorch at 64 ranks, and against earlier versions |
 | [two-level-validation.md](two-level-validation.md) | The two-level projection against a long run |

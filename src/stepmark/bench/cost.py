@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
@@ -15,6 +16,7 @@ TAIL_STEP_FRACTION = 0.25
 SNAPSHOT_PERIODS = 2
 """The copy falls into the period after a boundary, and the reference digests into the next."""
 BASELINE_PERIODS = 4
+TARGET_MARGIN_SECONDS = 0.15
 DURATIONS: dict[str, Callable[[Period], float]] = {
     "raw": lambda period: period.seconds,
     "drift_corrected": lambda period: period.seconds - period.work_cpu_seconds,
@@ -32,21 +34,25 @@ class Cycle:
     busy: list[Period]
     quiet: list[Period]
     baseline: list[Period]
-    """The quiet steps, or those of the nearest cycle that has any."""
+    """The quiet steps on both sides that are nearer to these busy steps than to others."""
     seconds: float = 0.0
     local_count: int = 0
     """Of the local snapshots until the next checkpoint."""
     overlapping_count: float = 0.0
     """Of the local snapshots in the busy steps. Each adds the mean delay of local_cycles."""
     local_cycles: Sequence["Cycle"] = ()
+    previous_step: int = 0
+    """Of the previous checkpoint."""
 
     def compute_delay(self, kind: str) -> float:
         busy, quiet = (
             list(map(DURATIONS[kind], periods)) for periods in (self.busy, self.baseline)
         )
-        local_delays = [cycle.compute_delay(kind) for cycle in self.local_cycles]
-        local_seconds = self.overlapping_count * statistics.fmean(local_delays or [0.0])
-        return sum(busy) - len(busy) * statistics.fmean(quiet) - local_seconds
+        return sum(busy) - len(busy) * statistics.fmean(quiet) - self.compute_local_delay(kind)
+
+    def compute_local_delay(self, kind: str) -> float:
+        delays = [cycle.compute_delay(kind) for cycle in self.local_cycles]
+        return self.overlapping_count * statistics.fmean(delays or [0.0])
 
 
 def estimate_mean(samples: Sequence[float]) -> tuple[float, tuple[float, float] | None]:
@@ -60,6 +66,11 @@ def estimate_mean(samples: Sequence[float]) -> tuple[float, tuple[float, float] 
         quantile = 1.96 + 2.372 / degrees_of_freedom + 2.823 / degrees_of_freedom**2
     margin = quantile * statistics.stdev(samples) / math.sqrt(len(samples))
     return mean, (mean - margin, mean + margin)
+
+
+def count_required_samples(samples: Sequence[float]) -> int:
+    """Return how many such samples give a 95% interval of TARGET_MARGIN_SECONDS on each side."""
+    return 2 + math.ceil((1.96 * statistics.stdev(samples) / TARGET_MARGIN_SECONDS) ** 2)
 
 
 def select_measured_commits(log: RunLog) -> list[Event]:
@@ -80,8 +91,8 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
     excluded_times += [event["time"] for event in log.select_events("abort")]
     by_step = {(period.generation, period.step): period for period in periods}
     local_keys, local_cycles = _list_local_keys(log), find_local_cycles(log, periods)
-    cycles = []
-    for commit, following in pairwise(log.select_events("commit")):
+    cycles, commits = [], log.select_events("commit")
+    for index, (commit, following) in enumerate(pairwise(commits)):
         keys = [(commit["generation"], step) for step in range(commit["step"], following["step"])]
         if commit not in measured or following["generation"] != commit["generation"]:
             continue
@@ -102,16 +113,40 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
             (e["generation"], e["step"]) in keys for e in log.select_events("snapshot")
         )
         cycle = Cycle(commit, members[:busy_count], quiet, quiet, seconds, local_count)
+        cycle = replace(cycle, previous_step=commits[index - 1]["step"] if index else 0)
         if count := len(local_keys.intersection(keys[:busy_count])) / SNAPSHOT_PERIODS:
             cycle = replace(cycle, overlapping_count=count, local_cycles=local_cycles)
         cycles.append(cycle)
-    sources = [cycle for cycle in cycles if cycle.quiet]
+    return _add_baselines(cycles, select_quiet_periods(log, periods))
 
-    def add_baseline(cycle: Cycle) -> Cycle:
-        nearest = min(sources, key=lambda other: abs(other.commit["time"] - cycle.commit["time"]))
-        return replace(cycle, baseline=nearest.quiet)
 
-    return list(map(add_baseline, cycles)) if sources else []
+def _add_baselines(cycles: list[Cycle], quiet: list[Period]) -> list[Cycle]:
+    """Steps on both sides cancel a linear drift, and disjoint baselines keep samples independent.
+
+    A gap counts for the cycles that it adjoins. A cycle that gets no step borrows a baseline.
+    """
+    by_step = {(period.generation, period.step): period for period in quiet}
+    by_step |= {(p.generation, p.step): p for cycle in cycles for p in cycle.quiet}
+    nearest: dict[tuple[int, int], tuple[int, int]] = {}
+    for index, cycle in enumerate(cycles):
+        first, last = cycle.busy[0], cycle.busy[-1]
+        earlier = [
+            period
+            for period in by_step.values()
+            if period.generation == first.generation
+            and cycle.previous_step <= period.step < first.step
+        ]
+        for period in earlier + cycle.quiet:
+            key = period.generation, period.step
+            candidate = max(first.step - period.step, period.step - last.step), index
+            nearest[key] = min(candidate, nearest.get(key, candidate))
+    baselines: dict[int, list[Period]] = defaultdict(list)
+    for key, (_, index) in sorted(nearest.items()):
+        baselines[index].append(by_step[key])
+    return [
+        replace(cycle, baseline=baselines[min(baselines, key=lambda other: abs(other - index))])
+        for index, cycle in enumerate(cycles if baselines else ())
+    ]
 
 
 def select_quiet_periods(log: RunLog, periods: list[Period]) -> list[Period]:

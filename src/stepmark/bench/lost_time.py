@@ -30,7 +30,7 @@ def project_lost_time(report: Report, seconds_between_failures: float) -> Report
         "by_machine_loss_share": report["snapshot_cost"]
         and _project_two_levels(report, seconds_between_failures),
     }
-    for name in ("raw", "drift_corrected"):
+    for name in ("raw", "replayed", "drift_corrected"):
         cost = report["checkpoint_cost"][name]
         projection[name] = {
             "fraction": compute_fraction(cost["seconds"]),

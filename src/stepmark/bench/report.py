@@ -1,5 +1,6 @@
 """Turns the log and the output of a run into the benchmark's JSON object."""
 
+import operator
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable
@@ -10,6 +11,7 @@ import msgspec
 from stepmark.bench.cost import (
     DURATIONS,
     Cycle,
+    count_required_samples,
     estimate_mean,
     find_cycles,
     find_local_cycles,
@@ -19,6 +21,7 @@ from stepmark.bench.cost import (
 from stepmark.bench.lost_time import WARM_UP_STEPS, Report, observe_lost_time, project_lost_time
 from stepmark.bench.model import compute_expected_output, describe_difference
 from stepmark.bench.recovery import describe_fault, group_starts
+from stepmark.bench.replay import compute_replayed_delays
 from stepmark.bench.run_log import Period, RunLog
 from stepmark.bench.timing import StartTiming
 
@@ -54,8 +57,8 @@ def create_report(
         "cold_start_seconds": start_time and max(s.time for s in generations[0]) - start_time,
         "step": steps,
         **_summarize_checkpoints(log),
-        "checkpoint_cost": _summarize_cost(cycles),
-        "snapshot_cost": _summarize_cost(find_local_cycles(log, periods)),
+        "checkpoint_cost": summarize_cost(cycles),
+        "snapshot_cost": summarize_cost(find_local_cycles(log, periods)),
         "step_time_to_median_work": _compare_with_median_work(log, periods),
         "faults": [describe_fault(log, periods, fault) for fault in log.faults],
         "peak_slot_memory_bytes": max(
@@ -171,12 +174,19 @@ def _summarize_checkpoints(log: RunLog) -> Report:
     }
 
 
-def _summarize_cost(cycles: list[Cycle]) -> Report | None:
+def summarize_cost(cycles: list[Cycle]) -> Report | None:
     if not cycles:
         return None
+    samples = {name: [cycle.compute_delay(name) for cycle in cycles] for name in DURATIONS}
+    samples["replayed"] = compute_replayed_delays(cycles)
+    samples["unexplained"] = list(map(operator.sub, samples["raw"], samples["replayed"]))
     summary: Report = {"samples": len(cycles)}
-    for name in DURATIONS:
-        delays = [cycle.compute_delay(name) for cycle in cycles]
+    for name, delays in samples.items():
         mean, interval = estimate_mean(delays)
-        summary[name] = {"seconds": mean, "interval_95": interval, "delays": delays}
+        summary[name] = {
+            "seconds": mean,
+            "interval_95": interval,
+            "required_samples": count_required_samples(delays) if interval else None,
+            "delays": delays,
+        }
     return summary
