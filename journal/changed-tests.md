@@ -540,3 +540,5 @@ Not yet read by a model that did not write the change.
 |---|---|---|
 | `test_memory_for_a_milestone_does_not_grow_with_its_parts` | Its objects have sizes of 2,000 bytes instead of 100 | The bound is the same. On Python 3.15 the sizes left the cache of small integers between its two samples. |
 | `test_stored_library_job_resumes_to_the_expected_bits`, for `e1dbadc` | `--allow-change dependencies` | That job stores the version of every loaded library, and the platforms have other versions of PyTorch. The bits are still compared. |
+| `test_pairs_of_ranks_still_share_a_generator` (expected failure) | Replaced by `test_generator_that_pairs_of_ranks_share_needs_a_function` | It requires the refusal, and then makes the same comparison with the remedy. |
+| `test_function_for_an_object_keeps_the_attributes_outside_its_state_dict` (expected failure) | Replaced by `test_object_attributes.py` | The attribute is restored exactly, or refused by name. |

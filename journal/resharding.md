@@ -38,7 +38,7 @@ statistics after the broadcast that begins the forward pass. The next broadcast 
 A table that is partitioned by hash is therefore read whole by every new rank, one old rank at a time. That is the price of the small API.
 
 At first a function for a module replaced all of it, and silently reset the attributes that steps had changed. Those are now compared and
-copied like a DDP model's, unless they hold its own tensors. For any other object, nothing tells an attribute from its copy in the `state_dict`.
+copied like a DDP model's, unless they hold its own tensors. For any other object, nothing tells an attribute from its copy in the `state_dict`. So its other changed attributes are [refused](bugs/reshard_resets_attributes.md).
 
 The result passes through the snapshot's encoder and builder. A recursive assignment would have repeated their rules for arrays,
 generators, sets and instances.
@@ -60,6 +60,8 @@ the new mesh fails when a mesh gains a dimension or a split factor changes. They
 Copying rank 0's would give every rank the same dropout masks, and keeping the new process's would repeat the first steps' masks. So a generator
 that differed is seeded from the digests of all old ones, the new worker count and the rank. PyTorch uses 32 bits of a seed, so
 independent seeds would collide in about one of 8,600 resizes to 1,000 ranks (computed). The seeds are consecutive instead.
+
+A generator that only groups of ranks share is refused until the job names the new groups ([the bug](bugs/resize_reseeds_shared_generator.md)).
 
 ## The DCP export
 

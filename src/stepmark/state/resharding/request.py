@@ -5,12 +5,14 @@ from dataclasses import dataclass
 from typing import Any
 
 from stepmark.errors import UsageError
-from stepmark.state.resharding.old_values import OldValues
 from stepmark.state.snapshot.format import Structure
 from stepmark.state.snapshot.paths import is_subpath
 
-ReshardFunctions = Mapping[str, Callable[[OldValues], Any]]
-"""By key path, a function that returns this rank's value from those of the old ranks."""
+ReshardFunctions = Mapping[str, Callable[[Any], Any]]
+"""By key path, a function that returns this rank's value from the `OldValues` of the old ranks.
+
+The function of a global generator gets and returns a seed instead.
+"""
 
 
 @dataclass(frozen=True)

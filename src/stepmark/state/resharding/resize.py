@@ -14,7 +14,12 @@ from stepmark.state.codec.generators import get_global_states
 from stepmark.state.resharding.assembly import Assembly
 from stepmark.state.resharding.comparison import Pairing, compare_arrays
 from stepmark.state.resharding.coverage import check_coverage
-from stepmark.state.resharding.generators import digest_generators, reseed_generators
+from stepmark.state.resharding.generators import (
+    GENERATOR_KEYS,
+    check_generator_sharing,
+    digest_generators,
+    reseed_generators,
+)
 from stepmark.state.resharding.old_values import OldValues
 from stepmark.state.resharding.parts import OldParts, OldSnapshot
 from stepmark.state.resharding.rank_values import assign_value, remove_values
@@ -38,7 +43,9 @@ class Resize:
         process_local: Collection[str],
     ) -> None:
         self._parts, self._context, self._origins = parts, context, origins
-        self._process_local, self._functions = process_local, context.reshard or {}
+        self._process_local, functions = process_local, (context.reshard or {}).items()
+        self._functions = {key: value for key, value in functions if key not in GENERATOR_KEYS}
+        self._seed_functions = {key: value for key, value in functions if key in GENERATOR_KEYS}
         self._pairings: dict[int, tuple[OldSnapshot, Pairing]] = {}
         report: dict[str, Any] = {"generators": digest_generators(get_global_states())}
         try:
@@ -48,17 +55,18 @@ class Resize:
         except (MismatchError, UsageError) as error:
             report["refusal"] = str(error)
         reports = context.all_gather(report)
-        if refusals := [report["refusal"] for report in reports if "refusal" in report]:
-            raise MismatchError(
-                f"cannot change the worker count from {parts.rank_count} to "
-                f"{context.world_size} at step {context.step}: {refusals[0]}"
-            )
+        self._raise_refusal(next((r["refusal"] for r in reports if "refusal" in r), None))
         self._new_generators = [report["generators"] for report in reports]
         summaries = [
             reports[rank % context.world_size]["old_ranks"][rank // context.world_size]
             for rank in range(parts.rank_count)
         ]
         self._old_generators = [summary["generators"] for summary in summaries]
+        self._raise_refusal(
+            check_generator_sharing(
+                self._old_generators, self._new_generators, self._seed_functions
+            )
+        )
         self.cursors: list[object] = [summary["cursor"] for summary in summaries]
         self.resharded_keys = list(self._kept_origins)
         structure = self._template.structure
@@ -72,11 +80,20 @@ class Resize:
 
     def finish_restore(self, state: object) -> None:
         """Call it once `state` has the snapshot's values. It runs the job's functions in order."""
-        reseed_generators(self._old_generators, self._new_generators, self._context.rank)
+        reseed_generators(
+            self._old_generators, self._new_generators, self._context.rank, self._seed_functions
+        )
         open_snapshot = functools.lru_cache(maxsize=2)(self._open_snapshot)
         for key, kept_origins in self._kept_origins.items():
             old = OldValues(key, self._parts.rank_count, open_snapshot, self._origins.classes)
             assign_value(state, key, self._functions[key](old), self._origins, kept_origins)
+
+    def _raise_refusal(self, refusal: str | None) -> None:
+        if refusal:
+            raise MismatchError(
+                f"cannot change the worker count from {self._parts.rank_count} to "
+                f"{self._context.world_size} at step {self._context.step}: {refusal}"
+            )
 
     def _plan_snapshot(self) -> None:
         context, origins = self._context, self._origins

@@ -193,17 +193,6 @@ def test_changed_program_does_not_compare_the_initial_values_of_resharded_keys()
     assert states == [{"offset": -4, "owners": [1] * 4}] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="Limit: a function gets and returns only the state_dict")
-def test_function_for_an_object_keeps_the_attributes_outside_its_state_dict():
-    def create_state(*_):
-        return {"accumulator": Accumulator()}
-
-    parts = save_ranks(2, create_state, lambda s, *_: setattr(s["accumulator"], "phase", 2))
-    functions = {"accumulator": lambda old: old[0]}
-    for state in resize_ranks(parts, 3, create_state, create_functions=lambda *_: functions):
-        assert vars(state["accumulator"]) == {"total": 0, "phase": 2}
-
-
 def test_key_path_inside_an_object_is_refused():
     def create_state(*_):
         return {"accumulator": Accumulator()}
@@ -219,17 +208,37 @@ def test_invalid_functions_are_refused(reshard):
         check_reshard_functions(reshard)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Limit: a generator is either shared by all ranks or by none"
+@pytest.mark.parametrize(
+    ("old_count", "new_count", "expected"),
+    [(4, 6, "4 old ranks have 2"), (4, 2, "4 old ranks have 2"), (2, 6, "6 new ranks have 3")],
 )
-def test_pairs_of_ranks_still_share_a_generator():
+def test_generator_that_pairs_of_ranks_share_needs_a_function(old_count, new_count, expected):
     def create_state(rank, _):
         random.seed(rank // 2)
         return {}
 
-    parts = save_ranks(4, create_state, lambda *_: None)
-    numbers = resize_ranks(parts, 6, create_state, read_result=lambda *_: random.random())
+    def create_functions(rank, _):
+        return {"<random generator>": lambda seed: seed + rank // 2}
+
+    def draw_number(*_):
+        return random.random()
+
+    parts = save_ranks(old_count, create_state, draw_number)
+    with pytest.raises(MismatchError, match=f'{expected} different states.*"<random generator>"'):
+        resize_ranks(parts, new_count, create_state)
+    options = {"create_functions": create_functions, "read_result": draw_number}
+    numbers = resize_ranks(parts, new_count, create_state, **options)
     assert numbers[::2] == numbers[1::2]
+    initial_numbers = {random.Random(group).random() for group in range(3)}
+    assert len(set(numbers) - initial_numbers) == new_count // 2
+    assert resize_ranks(parts, new_count, create_state, **options) == numbers
+
+
+def test_function_of_a_generator_must_return_an_integer():
+    parts = save_ranks(2, lambda *_: {}, lambda *_: None)
+    functions = {"<numpy generator>": lambda _: None}
+    with pytest.raises(UsageError, match="must return an integer, got None"):
+        resize_ranks(parts, 3, lambda *_: {}, create_functions=lambda *_: functions)
 
 
 def test_function_may_seed_a_global_generator():
