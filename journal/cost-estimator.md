@@ -77,7 +77,7 @@ precise either. Two checkpoints of 128 ranks gave 12.2 s raw and 6.8 s replayed.
 
 ## The workers' own estimate
 
-The workers' estimate chooses the intervals. In the same simulation it subtracted the *median* quiet step from the *sum* of the busy
-ones, and step times are skewed. For a true 0.3 s and 8 busy steps its median was 0.50, 0.56 and 0.72 s with the three sources of
-noise, and up to 1.24 s with 15. The long intervals raised `sqrt(2C/M)` by 4 to 27%. With the mean of the quiet steps it is 0.31 to 0.37 s,
-and the loss 1 to 4%.
+The workers' estimate chooses the intervals. In 0.4.0 it subtracted the *median* quiet step from the *sum* of the busy
+ones, and step times are skewed. For a true 0.3 s and 8 busy steps its simulated median was 0.50, 0.56 and 0.72 s with the three sources of
+noise, and up to 1.24 s with 15. The long intervals raised `sqrt(2C/M)` by 4 to 27%. It now uses the mean of the quiet steps, which gives 0.31 to 0.37 s
+and a loss of 1 to 4%. The median over checkpoints still ignores a rare straggler.

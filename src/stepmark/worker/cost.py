@@ -52,9 +52,10 @@ class CostEstimator:
         snapshot_count, self._overlapping_snapshot_count = self._overlapping_snapshot_count, 0
         if self._busy_step_count:
             local_seconds = snapshot_count * self.estimate_local_seconds()
-            baseline_seconds = self._busy_step_count * statistics.median(self._baseline_durations)
+            # Step times are skewed, so a median here would make each sample too high.
+            baseline_seconds = self._busy_step_count * statistics.fmean(self._baseline_durations)
             self._delays.append(self._busy_seconds - baseline_seconds - local_seconds)
-            baseline_seconds = self._busy_step_count * self.estimate_work_seconds()
+            baseline_seconds = self._busy_step_count * statistics.fmean(self._work_durations or [0])
             self._work_delays.append(self._busy_work_seconds - baseline_seconds - local_seconds)
             self._busy_seconds, self._busy_work_seconds, self._busy_step_count = 0.0, 0.0, 0
 

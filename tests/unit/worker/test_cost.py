@@ -22,3 +22,13 @@ def test_local_snapshots_during_an_upload_do_not_add_to_its_cost(local_steps):
         estimator.add_step(2.0 + 0.1 * is_uploading + pause_seconds, is_uploading)
     assert estimator.estimate_seconds() == pytest.approx(1.05)
     assert estimator.estimate_local_seconds() == 0.05
+
+
+def test_skewed_step_times_do_not_count_as_a_delay():
+    estimator = CostEstimator()
+    for _ in range(8):
+        estimator.add_pause(0.01)
+        for index in range(45):
+            is_busy = index >= 30
+            estimator.add_step(2 + 0.5 * (index % 5 == 4) + 0.02 * is_busy, is_busy)
+    assert estimator.estimate_seconds() == pytest.approx(15 * 0.02, abs=0.001)
