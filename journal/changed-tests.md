@@ -532,6 +532,14 @@ A model that wrote none of these changes read every changed line under `tests`, 
 | The relay's planted bug in `audit/planted_bugs.py` | As strict. Its first fault is unchanged, and two follow it. |
 | `test_forecast_is_compared_with_the_assignment`, `test_layout.py` | As strict. The first passes a new argument, and the second puts a new module into the lowest layer. |
 
+## Reads of a prestarted set-up
+
+Not yet read by a model that did not write the change.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_file_that_changes_after_an_early_read_is_reported` | Replaced by `tests/unit/worker/test_early_reads.py` | The edits now come from outside the traced process. Its expected failure passes. A file that the set-up has read and written now counts if it changes afterwards. |
+
 ## Other platforms
 
 Not yet read by a model that did not write the change.

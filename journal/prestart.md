@@ -19,7 +19,7 @@ The first use of the session blocks until the assignment.
 | How does a spare wait for its rank? | `os.environ` blocks on the value. An audit hook blocks the start of a program. Native code finds `unassigned`. | Leaving `RANK` unset: `get("RANK", 0)` in a child would silently be wrong. |
 | `init_process_group` in a spare | PyTorch gets rank 0 during the call, and the group's virtual `getRank` blocks afterwards. | Blocking in the call, which precedes most set-up. |
 | File datasets | Indexing is a collective, so it waits. No file list is read early. | Opening them as module-level code does. Their fingerprints differ there. |
-| Other files and late imports | The audit hook notes the inode, size and mtime of each file that is opened for reading. | Comparing the module-level code with the disk. After an edit, that would discard the only process that has the launch's code. |
+| Other files and late imports | A [tracer](#reads-below-python) notes the inode, size and mtime of each file that is read. | Comparing the module-level code with the disk. After an edit, that would discard the only process that has the launch's code. |
 | A fork | It waits. | A child that outlives the set-up could never get the assignment. |
 | A hang | Three times the longest measured set-up, which the leader tells the spares. | CPU idleness, which a download shows too. Discarding every unfinished set-up, which loses most under frequent faults. |
 | Memory | The standby is admitted against the rank's projected peak, and counts as used but reclaimable. | Adding it to the peak: a job without spares would wait for a machine while its standbys held the memory that a second rank needs. |
@@ -30,6 +30,33 @@ standbys were discarded, and one kill stalled the job for 94.6 s.
 
 The simulator's first run discarded every standby. Its snapshots had no input fingerprint, which means version 1 of the rules, while a
 standby that starts before the first commit assumes the latest. The comparison was right, and the model was changed.
+
+## Reads below Python
+
+The first version saw opens with an audit hook. That missed PyArrow, safetensors, tokenizers and child programs, which are the
+ordinary readers, and also listings, tests of existence, and the `stat` by which an import accepts a cached module.
+
+| Option | Verdict |
+|---|---|
+| Discard if anything changes in the directories that the job could name | Any string can name a file. The job's own logs would discard every process, and a walk of a data directory would delay each recovery. |
+| inotify, or unprivileged fanotify | They need the directories in advance, and miss other machines' writes to a shared file system. |
+| A seccomp filter that notifies the agent | It stops only at the chosen calls, but cannot be removed: each open of every later step would wait for the agent. |
+| `LD_PRELOAD` | It needs a compiled library, and misses static programs and direct system calls. |
+| Stop the set-up at a child program or a native reader | Loading the weights is what the option is for. |
+| **`ptrace` from a child, until the assignment** | It sees every thread and descendant, needs no capability, and ends with the tracer's exit. If it is forbidden, the process is discarded. |
+
+Measured with `experiments/elastic_fleet/tracing_cost.py` on one core of a loaded machine, in three alternating runs:
+
+| Set-up | Plain, s | Traced, s | The comparison in the recovery, ms |
+|---|---|---|---|
+| Empty | 0 | 0.03, 0.03, 0.05 | 1 |
+| 100,000 system calls | 0.02 | 2.4, 2.2, 2.7 | 1 to 2 |
+| Importing a model of `transformers` | 3.4, 3.7, 3.5 | 6.6, 8.7, 7.9 | 29 to 43 |
+| `from_pretrained` and a forward pass | 0.32, 0.36, 0.36 | 0.44, 0.47, 0.40 | 1 to 2 |
+
+None of these was discarded. Not seen: network services, opens through io_uring, and a change that keeps the inode, size and mtime or
+that a network file system's attribute cache still hides. The AArch64 numbers were checked against the kernel's header, and not run.
+The test machine has no Yama.
 
 ## Results
 
@@ -61,8 +88,8 @@ Workers and standbys are now counted separately.
 | CPU time of a step, once the standby waits | 227, 230, 225 ms | 222, 226, 201 ms |
 | Wall time of the loop | 109, 149, 171 s | 120, 209, 89 s |
 
-The load hides the one-time delay of the steps, which is projected to be the set-up's CPU time. The audit hook's cost in a promoted
-process was not measured.
+The load hides the one-time delay of the steps, which is projected to be the set-up's CPU time. The cost of a promoted spare's audit
+hook was not measured.
 
 **`torch.compile`**, for a 2-layer Transformer with one cache for each machine, and without `--prestart`. All outputs equalled the reference.
 

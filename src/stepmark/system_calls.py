@@ -7,6 +7,7 @@ import os
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _SYS_PIDFD_OPEN = 434  # The same on every architecture. glibc has a wrapper only from 2.36.
 _MREMAP_FLAGS = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
+_PR_SET_PTRACER = 0x59616D61
 _LIBC.mmap.restype = _LIBC.mremap.restype = ctypes.c_long
 
 
@@ -23,6 +24,11 @@ def create_event_file() -> int:
 def open_pidfd(pid: int) -> int:
     """Return a descriptor that is readable once the process has exited, as os.pidfd_open does."""
     return check_result(_LIBC.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def permit_tracer(pid: int) -> None:
+    """Let pid trace this process under Yama. Without Yama, the call fails and is not needed."""
+    _LIBC.prctl(*map(ctypes.c_ulong, (_PR_SET_PTRACER, pid, 0, 0, 0)))
 
 
 def replace_mapping(address: int, contents: bytes) -> None:

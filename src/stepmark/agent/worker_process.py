@@ -63,6 +63,8 @@ class WorkerProcess:
 
     def send(self, message: WorkerDirective | FileListReply) -> None:
         if isinstance(message, WorkerDirective) and message.assignment:
+            if self._log_name == self._setup.config.name and self._setup.config.job.prestart:
+                self.process.send_signal(signal.SIGCONT)  # is_suspended misses a traced process.
             self._log_name = f"rank-{message.assignment.rank}"
         if self._channel:
             self._channel.send(message)

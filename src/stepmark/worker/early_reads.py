@@ -1,70 +1,36 @@
 """Follows what a set-up reads before its assignment. See journal/prestart.md."""
 
 import os
-import stat
+import subprocess
 import sys
-from collections.abc import Callable
-from contextlib import suppress
-from typing import Any
 
-_PROGRAM_EVENTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"))
-_VOLATILE_DIRECTORIES = ("/proc/", "/sys/", "/dev/")
-_Version = tuple[int, int, int]
+from stepmark.system_calls import permit_tracer
+from stepmark.worker import read_tracer
 
 
 class EarlyReads:
-    """Sees what Python's own functions open and start. A process has at most one."""
+    """Sees the files that this process and its later descendants access, also in native code."""
 
-    def __init__(self, handle_program_start: Callable[[], object]) -> None:
-        self._handle_program_start = handle_program_start
-        self._versions: dict[str, _Version | None] = {}
-        """By path. None if the file is missing, or if this process has written it."""
-        self._events = {"open", *_PROGRAM_EVENTS}
-        events, handle_event = self._events, self._handle_event
+    def __init__(self) -> None:
+        command = (sys.executable, "-I", "-S", read_tracer.__file__, str(os.getpid()))
+        self._tracer = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self._tracer.stdin
+        permit_tracer(self._tracer.pid)
+        self._tracer.stdin.close()
+        self.error = self._read_reason()
+        """Why nothing is traced. The process must then not run the set-up."""
 
-        def filter_event(event: str, arguments: tuple[Any, ...]) -> None:
-            if event in events:
-                handle_event(event, arguments)
+    def end_setup(self) -> None:
+        """From now on, a change counts also in a file that the set-up has written itself."""
+        os.access(read_tracer.SETUP_END_PATH, os.F_OK)
 
-        sys.addaudithook(filter_event)  # Python cannot remove it again.
+    def describe_change(self) -> str:
+        """Stop the tracing. Return why a new process might read something else, if it might."""
+        os.access(read_tracer.EXIT_PATH, os.F_OK)
+        with self._tracer:
+            return self._read_reason()
 
-    def find_changed_file(self) -> str | None:
-        """Stop following, and return a file that has other content than the set-up may have read.
-
-        A file that has been deleted does not count, because a set-up removes its temporary files.
-        """
-        self._events.clear()
-        versions, self._versions = self._versions.copy(), {}
-        return next(
-            (
-                path
-                for path, old in versions.items()
-                if old and _read_version(path) not in (old, None)
-            ),
-            None,
-        )
-
-    def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event != "open":
-            self._handle_program_start()
-            return
-        file, _, flags = arguments
-        if isinstance(file, int):
-            return
-        with suppress(OSError):  # The working directory may have been deleted.
-            path = os.path.abspath(os.fsdecode(file))
-            if flags & os.O_ACCMODE != os.O_RDONLY:
-                self._versions[path] = None
-            elif path not in self._versions and not _is_volatile(path):
-                self._versions[path] = _read_version(path)
-
-
-def _is_volatile(path: str) -> bool:
-    return path.startswith(_VOLATILE_DIRECTORIES) or "/__pycache__/" in path
-
-
-def _read_version(path: str) -> _Version | None:
-    with suppress(OSError, ValueError):
-        if stat.S_ISREG((status := os.stat(path)).st_mode):
-            return status.st_ino, status.st_size, status.st_mtime_ns  # A new link changes ctime.
-    return None
+    def _read_reason(self) -> str:
+        assert self._tracer.stdout
+        line = self._tracer.stdout.readline()
+        return os.fsdecode(line[:-1]) if line else "the tracer of its set-up's reads has exited"

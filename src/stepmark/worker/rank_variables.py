@@ -20,6 +20,7 @@ _CONSTANTS = {"GROUP_RANK": "0", "GROUP_WORLD_SIZE": "1", "ROLE_NAME": "default"
 _RENDEZVOUS_NAMES = ("MASTER_ADDR", "MASTER_PORT")
 _DEFERRED_RANK = "unassigned"
 """Native code that parses it fails, where it would take a default for a missing variable."""
+_PROGRAM_EVENTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"))
 _GROUP_ADVICE = (
     "in the job's function, call stepmark.integrations.torch.init_process_group(worker) in place "
     "of torch.distributed.init_process_group, and before Accelerator() or TrainingArguments()"
@@ -114,6 +115,11 @@ def defer_rank(wait_for_rank: Callable[[], object]) -> None:
             return super().__getitem__(key)
 
     os.environ.__class__ = DeferredRankEnvironment
+
+
+def defer_programs(wait_for_rank: Callable[[], object]) -> None:
+    """Make each start of a program call wait_for_rank, because the program inherits the rank."""
+    sys.addaudithook(lambda event, _: wait_for_rank() if event in _PROGRAM_EVENTS else None)
 
 
 def resolve_deferred_rank(rank: int) -> None:

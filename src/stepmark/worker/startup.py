@@ -26,6 +26,7 @@ from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.early_reads import EarlyReads
 from stepmark.worker.failures import create_failure
 from stepmark.worker.rank_variables import (
+    defer_programs,
     defer_rank,
     forbid_local_rank_reads,
     resolve_deferred_rank,
@@ -131,7 +132,11 @@ class Startup:
             score = _OOM_SCORE_PATH.read_text()
             _OOM_SCORE_PATH.write_text("1000")
             self.call_with_session(lambda _: _OOM_SCORE_PATH.write_text(score))
-        self._reads = EarlyReads(self.get_rank)  # A program inherits the rank.
+        self._reads = EarlyReads()
+        if self._reads.error:
+            self._reject_process(self._reads.error)
+        if self.forecast.rank is None:
+            defer_programs(self.get_rank)
 
     def _complete_setup(self) -> None:
         if self.session:
@@ -144,12 +149,14 @@ class Startup:
         seconds = time.monotonic() - self._start_time
         if self._config.job.prestart and seconds >= 1:
             print(f"prestart: ran {seconds:.1f} s ahead, to {_locate_job()}", file=sys.stderr)
+        if self._reads:
+            self._reads.end_setup()
         self._link.send(SetupComplete(seconds))
         directive = self._link.wait_until(lambda directive: directive.assignment)
         if directive.assignment is None:
             os._exit(0)  # The job's exit handlers would see the initial state.
-        if path := self._reads and self._reads.find_changed_file():
-            self._reject_process(f"{path} has changed since its set-up read it")
+        if reason := self._reads and self._reads.describe_change():
+            self._reject_process(reason)
         try:
             self._open_session(directive)
         except Exception as error:  # The job's function must not catch it.

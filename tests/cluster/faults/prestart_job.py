@@ -1,5 +1,6 @@
 """Jobs for test_prestart.py. Arguments: a directory for markers, and the set-up's variant."""
 
+import ctypes
 import multiprocessing
 import os
 import socket
@@ -28,10 +29,20 @@ def hold_step(worker, step):
             time.sleep(0.02)
 
 
+def read_native_offset(path):
+    """Python's audit hooks see no open."""
+    buffer, libc = ctypes.create_string_buffer(16), ctypes.CDLL(None)
+    descriptor = libc.open(bytes(path), os.O_RDONLY)
+    libc.read(descriptor, buffer, 15)
+    libc.close(descriptor)
+    return int(buffer.value)
+
+
 def train(worker):
     directory, variant = Path(worker.args[0]), worker.args[1]
     log_phase(worker, "called")
     (directory / "table").read_text()
+    offset = read_native_offset(directory / "offset") if variant == "native" else 0
     log_phase(worker, "independent")
     if variant == "dataset":
         assert stepmark.JsonlDataset(str(directory / "table")).get_shard_sizes() == [1]
@@ -58,3 +69,5 @@ def train(worker):
         hold_step(worker, step)
         state["sum"] = state["sum"] / 3 + worker.all_reduce(np.arange(4.0) * (rank + 1) + step)
         worker.emit(f"{rank} {state['sum'].tobytes().hex()}\n".encode())
+        if offset:
+            log_phase(worker, f"offset={offset}")

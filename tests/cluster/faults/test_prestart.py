@@ -84,6 +84,17 @@ def test_standby_that_has_read_a_changed_file_is_replaced(start_held_job, tmp_pa
     assert "table has changed since its set-up read it" in cluster.read_log()
 
 
+def test_rank_sees_a_file_that_has_changed_since_native_code_read_it(start_held_job, tmp_path):
+    (tmp_path / "offset").write_text("1")
+    cluster = start_held_job(JOB, "native")
+    early_pids = set(read_phases(tmp_path))
+    (tmp_path / "offset").write_text("22")
+    signal_node(cluster.find_node(rank=1), signal.SIGKILL)
+    pids = finish_and_compare(cluster, tmp_path, JOB)
+    assert pids.isdisjoint(early_pids)
+    assert set(list_processes(tmp_path, "offset=22")) == pids
+
+
 @pytest.mark.parametrize("variant", ["dataset", "fork"])
 def test_standby_waits_before_it_indexes_files_or_forks(start_held_job, tmp_path, variant):
     cluster = start_held_job(JOB, variant)

@@ -1,8 +1,6 @@
 """The forecast's comparison, the memory of a prestarted standby, and what users are told."""
 
 import os
-import subprocess
-import sys
 from unittest.mock import Mock
 
 import pytest
@@ -25,14 +23,6 @@ from stepmark.protocol.timeline_builder import build_timeline
 
 GIGABYTE = 10**9
 ASSIGNMENT = Assignment(1, 4, {}, 10, {}, {"dataset": "any", **NEW_JOB_VERSIONS})
-READING_SETUP = """
-import pathlib, subprocess, sys
-from stepmark.worker.early_reads import EarlyReads
-path, reads = pathlib.Path(sys.argv[1]), EarlyReads(lambda: None)
-{statement}
-subprocess.run({command!r}, shell=True, cwd=path.parent)
-print(reads.find_changed_file())
-"""
 
 
 @pytest.mark.parametrize(
@@ -76,26 +66,6 @@ def test_prestarted_memory_is_used_but_not_part_of_the_peak(monkeypatch):
     )
     assert prestarted.used_bytes == plain.used_bytes
     assert plain.peak_bytes - prestarted.peak_bytes == 20_000_000
-
-
-@pytest.mark.parametrize(
-    ("statement", "edit", "is_reported"),
-    [
-        ("path.read_text()", "echo 2 >> table", True),
-        ("path.read_text()", "ln table link", False),
-        ("path.read_text(); path.write_text('own')", "echo 2 >> table", False),
-        pytest.param(
-            "subprocess.check_output(['cat', path])",
-            "echo 2 >> table",
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="only the reads of Python code are seen"),
-        ),
-    ],
-)
-def test_file_that_changes_after_an_early_read_is_reported(tmp_path, statement, edit, is_reported):
-    (path := tmp_path / "table").write_text("1")
-    command = [sys.executable, "-c", READING_SETUP.format(statement=statement, command=edit), path]
-    assert subprocess.check_output(command, text=True).strip() == str(path if is_reported else None)
 
 
 def test_output_before_the_assignment_goes_to_the_log_of_the_agent(tmp_path):
