@@ -41,6 +41,7 @@ def _encode_content(record: ControlRecord, process_ids: dict[int, int] | None = 
     """Without process_ids, equal for a record and its write-backs."""
     version = Version(0, record.version.sequence)
     record = replace(record, version=version).replace_index(next_attempt=0, open_attempts=())
+    record = record.replace_index(adopted_attempt=None)
     record = record.replace_index(outputs=dict(sorted(record.outputs.items())))
     record = replace(record, member_process_ids=process_ids or {})
     return msgspec.msgpack.encode(record, enc_hook=tuple)  # For SpooledParts.
@@ -80,6 +81,8 @@ class Checker:
         """The losses that show without a read of the data."""
         self._read_back_times: dict[tuple[int, int], float] = {}
         self._proposal_times: dict[tuple[int, int], float] = {}
+        self._adoption_times: dict[int, float] = {}
+        """By generation: when its write-back was committed with an adopted attempt."""
         self._corrupted_buffers: dict[int, tuple[object, object]] = {}
         """By the id of a corrupted content: that content, and what the worker wrote."""
         self._checked_manifests: set[tuple[int, int]] = set()
@@ -167,6 +170,10 @@ class Checker:
     def observe_proposal(self, record: ControlRecord) -> None:
         for stored in (*record.iterate_objects(), *list_shared_objects(record)):
             self._proposal_times.setdefault(stored.key[:2], self._loop.now)
+        for added in record.checkpoints[-1:]:  # An adoption may upload nothing under its own key.
+            attempt = (added.generation, added.attempt)
+            self._proposal_times.setdefault(attempt, self._loop.now)
+            self._prepare_times.setdefault(attempt, self._adoption_times.get(added.generation, 0.0))
 
     def observe_intact(self, disk: Disk, fragment: FragmentId) -> None:
         self._loss_times.pop((disk.state.node_id, fragment), None)
@@ -181,6 +188,8 @@ class Checker:
         self._collected_keys.add(fragment.key)
         if fragment.key in self.live_objects:
             raise Violation("collection", f"node {disk.state.node_id} deleted live {fragment}")
+        is_adopted = self.newest and fragment.key[:2] == self.newest.index.adopted_attempt
+        require(not is_adopted, "collection", f"{fragment} was deleted after its adoption")
 
     def observe_session(self, generation: int, rank: int) -> None:
         is_first = (generation, rank) not in self._sessions
@@ -232,11 +241,11 @@ class Checker:
             message = f"{record.version} is committed, but synced on {count} of {len(voters)}"
             require(2 * count > len(voters), "durable", message)
         self._check_history(record, content)
+        self._check_adoption(record)
         objects = {stored.key: stored for stored in record.iterate_objects()}
         objects |= {stored.key: stored for stored in list_shared_objects(record)}
         for key in sorted(objects.keys() - self._checked_keys):
             self._check_redundancy(objects[key], key[:2])
-        self._checked_keys.update(objects)
         self.manifests.observe_commit(record, objects)
         if self.newest is None or record.version > self.newest.version:
             self.newest, self.live_objects = record, objects
@@ -245,6 +254,7 @@ class Checker:
         for checkpoint in record.checkpoints:
             self._check_checkpoint(checkpoint, self.get_reference(record))
         self._check_new_manifest(record)
+        self._checked_keys.update(objects)
         self._check_output(record)
         unlisted = replace(record, storage_nodes=())
         self._check_bounds(record, len(_encode_content(unlisted, record.member_process_ids)))
@@ -284,6 +294,20 @@ class Checker:
             require(get_step(record) >= kept_step, "newest", "the saved step fell")
             self._check_resizes(self.newest, record)
 
+    def _check_adoption(self, record: ControlRecord) -> None:
+        """No commit may have let a node delete the attempt, and no later step may have run."""
+        previous, adopted = self.newest, record.index.adopted_attempt
+        if adopted is None or previous is None or record.version <= previous.version:
+            return
+        self._adoption_times.setdefault(record.version.generation, self._loop.now)
+        (generation, attempt), index = adopted, previous.index
+        is_open = previous.version.generation == generation and (
+            attempt >= index.next_attempt or attempt in index.open_attempts
+        )
+        require(is_open or index.adopted_attempt == adopted, "adoption", f"{adopted} was resolved")
+        later = [other for other in self.start_steps if other > generation]
+        require(not later, "adoption", f"{adopted} outlived the generations {later}")
+
     def _get_kept_step(self, earlier: ControlRecord | None, later: ControlRecord | None) -> int:
         """Return the step of earlier, unless an operator has rolled the job back before later."""
         if earlier is None or later is None:
@@ -310,7 +334,8 @@ class Checker:
             return
         self._checked_manifests.add(attempt)
         _, removal_deadline = self._get_damage_deadlines(attempt)
-        for stored in added.list_objects():
+        outputs = (s for s in record.iterate_output_objects() if s.key not in self._checked_keys)
+        for stored in (*added.list_objects(), *outputs):
             if stored.key[:2] <= attempt:  # A later key is of a repair, with a time of its own.
                 self._check_redundancy(stored, attempt)
         for previous in record.checkpoints[-2:-1]:

@@ -26,6 +26,7 @@ from stepmark.storage import manifest_store
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.manifest_replica import ManifestReplica
 from tests.simulation import sharing_model
+from tests.simulation.adoption_bugs import ADOPTION_BUGS
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
 from tests.simulation.job import UNIT_BYTES, PrefetchingLoader, split_units
@@ -433,4 +434,5 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "deletion_without_manifest": plant_deletion_without_manifest,
     "unprotected_staged_files": plant_unprotected_staged_files,
     "hidden_stopped_agent": plant_hidden_stopped_agent,
+    **ADOPTION_BUGS,
 }

@@ -9,6 +9,7 @@ from stepmark.protocol.control import Command
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.quorum.messages import ConfirmFragments, RecordContent, WriteRecord
 from stepmark.quorum.record import has_majority
+from tests.simulation.adoption_faults import AdoptionFaults, draw_adoption_settings
 from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.checker import require
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
@@ -64,6 +65,8 @@ REPLACEMENT_SEEDS = range(97_000_000, 98_000_000)
 """With these seeds, coordinators move: all are lost at once, and every machine is replaced."""
 RESIZE_SEEDS = range(53_000_000, 54_000_000)
 """With these seeds, the operator also resizes the job, rolls it back and repeats stale commands."""
+ADOPTION_SEEDS = range(89_000_000, 90_000_000)
+"""With these seeds, machines are also lost in the middle of uneven uploads, and of adoptions."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -152,6 +155,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
         settings = replace(settings, has_common_content=settings.workers > 1 and rng.random() < 0.3)
     if seed in RESIZE_SEEDS:
         settings = draw_resize_settings(settings, rng)
+    if seed in ADOPTION_SEEDS:
+        settings = draw_adoption_settings(settings, rng)
     has_domains = seed in DOMAIN_SEEDS or seed in MANIFEST_SEEDS[1::2]
     if seed in MANIFEST_SEEDS:
         settings.options.update(checkpoint_steps=2, milestone_steps=rng.choice((None, 6)))
@@ -183,7 +188,7 @@ def create_faulty_cluster(seed: int) -> Cluster:
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
-    if seed in PACKING_SEEDS:
+    if seed in PACKING_SEEDS or seed in ADOPTION_SEEDS[::4]:
         add_random_packing(cluster, rng)
     faults = RandomFaults(cluster, rng)
     if seed in RESIZE_SEEDS:
@@ -198,6 +203,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
         MachineFaults(cluster, rng)
     if seed in LOSS_SEEDS:
         LossFaults(cluster, rng, sizes, FAULT_SECONDS, faults.has_old_image)
+    if seed in ADOPTION_SEEDS:
+        AdoptionFaults(cluster, rng, faults)
     if seed in DISK_FAULT_SEEDS:
         DiskFaults(cluster, rng, FAULT_SECONDS)
     return cluster
@@ -368,7 +375,7 @@ class RandomFaults:
 
     def replace_host(self) -> None:
         host = self._rng.choice(self._cluster.hosts)
-        if self._can_destroy(host):
+        if self.can_destroy_host(host):
             self._cluster.destroy_host(host)
             self._cluster.log_event("faults", "host_destroyed", host=host.name)
             self._cluster.add_hosts([host.roles])
@@ -437,7 +444,7 @@ class RandomFaults:
             and can_lose_manifests(self._cluster, host.disk)
         )
 
-    def _can_destroy(self, host: Host) -> bool:
+    def can_destroy_host(self, host: Host) -> bool:
         """Every host must still be able to reach a coordinator through its seed addresses."""
         cluster = self._cluster
         remaining = {other.name for other in cluster.hosts if other is not host}
@@ -523,7 +530,7 @@ class RandomFaults:
         self._command = None
         for host in [host for host in self._cluster.hosts if host.name == name]:
             self._cluster.log_event("operator", "drained", host=name)
-            if self._can_destroy(host):
+            if self.can_destroy_host(host):
                 self._cluster.destroy_host(host)
                 self._cluster.add_hosts([host.roles])
             else:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulation import test_adoption_scenarios as adoptions
 from tests.simulation import test_checkpoint_scenarios as checkpoints
 from tests.simulation import test_damage_scenarios as damage
 from tests.simulation import test_election_scenarios as elections
@@ -25,6 +26,7 @@ from tests.simulation.machine_faults import MACHINE_FAULT_KINDS
 from tests.simulation.manifest_faults import MANIFEST_FAULT_KINDS
 from tests.simulation.planted_bugs import PLANTED_BUGS, omit_process_ids
 from tests.simulation.random_faults import (
+    ADOPTION_SEEDS,
     ARCHIVE_SEEDS,
     BAD_MACHINE_SEEDS,
     DISK_FAULT_SEEDS,
@@ -46,6 +48,21 @@ from tests.simulation.sweep import run_seed
 
 SEEDS_PER_TEST = 60
 DETECTING_SCENARIOS = {
+    "unverified_adoption": (
+        lambda: adoptions.test_corrupt_fragment_is_found_and_replaced(2),
+        "durable",
+    ),
+    "unacknowledged_adoption": (
+        adoptions.test_part_that_was_not_acknowledged_is_not_adopted,
+        "durable",
+    ),
+    "stale_adoption": (adoptions.test_attempt_is_not_adopted_after_a_later_generation, "adoption"),
+    "adoption_without_output": (adoptions.test_milestone_is_retained, "output"),
+    "degraded_adoption": (
+        lambda: adoptions.test_objects_on_the_lost_machines_regain_full_redundancy((3,)),
+        "durable",
+    ),
+    "collected_adoption": (adoptions.test_milestone_is_retained, "collection"),
     "hidden_stopped_agent": (
         relays.test_stopped_agent_is_replaced_while_its_machine_goes_on_reporting,
         "liveness",
@@ -241,6 +258,13 @@ def test_job_with_local_snapshots_during_uploads_keeps_every_promise_under_rando
     events = [event for result in results for event in result.events]
     assert sum(event.fields.get("during_upload", False) for event in events) >= len(results)
     assert any(event.name == "trial" for event in events)
+
+
+def test_job_finishes_interrupted_checkpoints_under_random_faults():
+    results = [run_seed(seed) for seed in ADOPTION_SEEDS[: SEEDS_PER_TEST // 3]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    events = [event for result in results for event in result.events]
+    assert sum(event.fields.get("adopted", False) for event in events) >= len(results) // 4
 
 
 def test_job_keeps_its_milestones_and_a_complete_archive_under_random_faults():

@@ -1,7 +1,7 @@
 """Builds each agent's directive, and sends it until the agent reports it."""
 
 import dataclasses
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
 from functools import cache
 from itertools import chain
@@ -56,6 +56,10 @@ class DirectiveInputs:
     next_permit: Permit | None
     archive_tasks: Mapping[int, ArchiveTask]
     has_deadline: bool
+    stored_ranks: Set[int] = frozenset()
+    """An adoption has their objects, so they get no permit."""
+    adopted_restores: Mapping[int, Restore] | None = None
+    """By rank. They replace the parts of the newest checkpoint."""
 
 
 class _DeltaBases(NamedTuple):
@@ -240,6 +244,8 @@ def _add_share_bases(
 
 def _build_restores(inputs: DirectiveInputs) -> dict[int, Restore]:
     """Return the restore of each agent that has one, by its process id."""
+    if (adopted := inputs.adopted_restores) is not None:
+        return {key: adopted[rank] for key, rank in inputs.restores.items() if rank in adopted}
     checkpoint = inputs.record.get_newest_checkpoint()
     if not inputs.restores or checkpoint is None or inputs.record.needs_resharding():
         return {}
@@ -296,7 +302,7 @@ def _build_directive(
         job_id=record.job_id,
         assignment=assignment,
         restore=restore,
-        permit=inputs.permit if uploader else None,
+        permit=inputs.permit if uploader and uploader.rank not in inputs.stored_ranks else None,
         local_attempt=inputs.local_attempt if assignment else 0,
         local_snapshot=local_snapshot,
         committed_attempt=inputs.committed_attempt,

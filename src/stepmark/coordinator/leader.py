@@ -8,6 +8,7 @@ from stepmark.coordinator.appointments import Appointments
 from stepmark.coordinator.archive.schedule import ArchiveSchedule
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
+from stepmark.coordinator.checkpoint.open_attempt import OpenAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
@@ -65,7 +66,11 @@ class LeaderServices(NamedTuple):
 
 class Leader:
     def __init__(
-        self, context: CoordinatorContext, services: LeaderServices, appointments: Appointments
+        self,
+        context: CoordinatorContext,
+        services: LeaderServices,
+        appointments: Appointments,
+        previous_attempt: OpenAttempt | None = None,
     ) -> None:
         proposer, history, membership, operations, recorder = services
         assert proposer.committed
@@ -73,10 +78,14 @@ class Leader:
         """Always committed."""
         self.generation = proposer.generation
         self.group: RankGroup | None = None
+        self.open_attempt: OpenAttempt | None = None
+        """Set when a failure ends the generation. The next one may finish it."""
         self.recorder = recorder
         self._attempts = AttemptNumbers()
         self.formation = GroupFormation(context, history, recorder)
-        self.set_commit = SetCommit(context, self.record, self._attempts.allocate_number)
+        self.set_commit = SetCommit(
+            context, self.record, self._attempts.allocate_number, previous_attempt
+        )
         self.rewrites = Rewrites(context, self.generation, self._attempts.allocate_number)
         self.archive = ArchiveSchedule(
             context, self.generation, lambda: self.rewrites.import_count > 0
@@ -222,6 +231,7 @@ class Leader:
             nodes = [report.info for report in group.reports]
             diagnosis = self.recorder.add_failure(record, diagnosis, nodes, group.step, seconds)
             if not diagnosis.stops_job:
+                self.open_attempt = group.checkpoints.get_open_attempt(record, group.reports)
                 return LeaderDecision.START_GENERATION
             if diagnosis.cause == "fatal":
                 self._fail_launch(diagnosis.message)
@@ -295,9 +305,7 @@ class Leader:
         context, record = self._context, self.record
         has_agents = len(context.registry.agents) >= record.world_size
         if context.config.target is not None and not self.set_commit.is_complete(record):
-            self.set_commit.advance_commit(
-                now, record, self.storage.can_store(), not self._must_stop
-            )
+            self.set_commit.advance_commit(now, record, self.storage, not self._must_stop)
             if has_agents or self._must_stop:  # Otherwise the formation only explains the wait.
                 return
         if context.config.target is None or self._must_stop:
@@ -418,7 +426,8 @@ class Leader:
         group = self.group
         if group and not (is_last or self.record.outcome):
             return group.list_restores(now, self._list_spares())
-        if self._outcome or self.record.outcome or self.set_commit.attempt:
+        is_uploading_set = self.set_commit.attempt and not self.set_commit.adoption
+        if self._outcome or self.record.outcome or is_uploading_set:
             return {}
         preloads = self.formation.list_preloads(now, self.record, self.draining)
         return preloads | (group.list_restores(now, []) if group else {})
@@ -429,12 +438,14 @@ class Leader:
         committed = group and group.checkpoints.committed
         committer = self._get_committer()
         permit, attempt = committer.permit, committer.attempt
+        adoption = None if is_last or self._outcome else self.set_commit.adoption
+        rewrites = {process_id: task.rewrite for process_id, task in tasks.items()}
         inputs = DirectiveInputs(
             self.record,
             self.storage,
             group.assignments if group else {},
             self._list_restores(now, is_last),
-            {process_id: task.rewrite for process_id, task in tasks.items()},
+            rewrites | adoption.rewrites if adoption else rewrites,
             None if is_last else permit,
             committed.attempt if committed else 0,
             is_last,
@@ -443,6 +454,8 @@ class Leader:
             attempt.sharing.plans if attempt else {},
             group.checkpoints.get_next_permit() if group and not is_last else None,
             {} if is_last else self.archive.get_tasks(),
-            self.drains.plan.has_deadline,
+            self.drains.plan.has_deadline or adoption is not None,
+            stored_ranks=adoption.stored_ranks if adoption else frozenset(),
+            adopted_restores=adoption.restores if adoption else None,
         )
         self._directives.send(now, inputs)

@@ -380,7 +380,8 @@ class CoordinatorMachine:
         decision = term.advance_term(now, record, job_conflict)
         decision = self._handover.revise_decision(now, decision, record, self._has_quorum)
         if decision is LeaderDecision.START_GENERATION:
-            proposer.start_generation(proposer.generation + 1)
+            attempt = term.open_attempt
+            proposer.start_generation(proposer.generation + 1, attempt.key if attempt else None)
         elif decision is LeaderDecision.RELEASE_LEADERSHIP:
             proposer.release_leadership(self.registry.get_acceptors())
 

@@ -168,6 +168,8 @@ def _get_state(
     if leader.rewrites.import_count:
         message = f"importing the archive: {leader.rewrites.import_count} objects are left"
         return "starting", "; ".join(filter(None, (message, leader.rewrites.last_error)))
+    if adoption := leader.set_commit.adoption:
+        return "recovering", f"finishing the interrupted checkpoint of step {adoption.source.step}"
     if leader.set_commit.attempt:
         return "recovering", "committing the local snapshots"
     if group is None:

@@ -1,6 +1,7 @@
 """The generations that a coordinator leads in a row, from its election until it steps down."""
 
 from stepmark.coordinator.appointments import Appointments
+from stepmark.coordinator.checkpoint.open_attempt import OpenAttempt
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.leader import Leader, LeaderDecision, LeaderServices
 from stepmark.coordinator.scheduling.launches import (
@@ -22,6 +23,8 @@ class LeaderTerm:
     ) -> None:
         self.leader: Leader | None = None
         """None during the election of the term's next generation."""
+        self.open_attempt: OpenAttempt | None = None
+        """Of the generation that has just failed."""
         self._context = context
         self._services = services
         self._appointments = Appointments(context, join_addresses)
@@ -36,7 +39,9 @@ class LeaderTerm:
             leader = self.leader = self._start_generation(now, record)
         if config != context.config:  # The parts of a generation keep values that they derive.
             return LeaderDecision.START_GENERATION
-        return leader.advance_generation(now, job_conflict)
+        decision = leader.advance_generation(now, job_conflict)
+        self.open_attempt = leader.open_attempt
+        return decision
 
     def end_generation(self) -> None:
         self.leader = None
@@ -70,4 +75,4 @@ class LeaderTerm:
             launch_id=context.info.launch_id,
             uptime_seconds=now - context.registry.start_time,
         )
-        return Leader(context, self._services, self._appointments)
+        return Leader(context, self._services, self._appointments, self.open_attempt)

@@ -27,6 +27,7 @@ class Event(msgspec.Struct, frozen=True):
     part_bytes: Count = 0
     held: bool = False
     on_demand: bool = False
+    adopted: bool = False
     snapshot_cost_seconds: Seconds = 0.0
     seconds: Seconds = 0.0
     profile: TimeProfile | None = None

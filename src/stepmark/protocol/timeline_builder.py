@@ -187,6 +187,9 @@ class TimelineBuilder:
         timeline.commits.append(
             CommitSample(time, event.step, event.pause_seconds, latency, event.part_bytes)
         )
+        if event.adopted and state.is_interrupted:
+            message = f"finished the interrupted checkpoint of step {event.step} in {latency:.1f} s"
+            timeline.interruptions[-1].messages.append(message)
         if event.on_demand:  # It is part of the recovery, and its snapshot has been counted.
             return
         cost_seconds = max(event.checkpoint_cost_seconds, event.pause_seconds)

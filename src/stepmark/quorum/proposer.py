@@ -94,6 +94,7 @@ class Proposer:
         self._is_staging_overdue = False
         self._id = coordinator_id
         self._proof_sequence = 0
+        self._open_attempt: tuple[int, int] | None = None
         self._retry_seconds = retry_seconds
         self._send = send
         self._probe = 0
@@ -195,8 +196,14 @@ class Proposer:
             for electorate in record.list_electorates()
         )
 
-    def start_generation(self, generation: int) -> None:
-        """Abandon the current generation. The election resolves any write that is pending."""
+    def start_generation(
+        self, generation: int, open_attempt: tuple[int, int] | None = None
+    ) -> None:
+        """Abandon the current generation. The election resolves any write that is pending.
+
+        The write-back retires every uncommitted object, except perhaps those of open_attempt.
+        """
+        self._open_attempt = open_attempt
         self._enter_phase(ProposerPhase.ELECTING)
         self.generation = generation
 
@@ -401,7 +408,11 @@ class Proposer:
     def _write_back(self, record: ControlRecord, nodes: LiveNodes) -> None:
         self.phase = ProposerPhase.WRITING_BACK
         version = Version(self.generation, record.version.sequence)
-        record = replace(record, version=version).replace_index(next_attempt=0, open_attempts=())
+        attempt = self._open_attempt
+        adopted_attempt = attempt if attempt and record.may_adopt_attempt(*attempt) else None
+        record = replace(record, version=version).replace_index(
+            next_attempt=0, open_attempts=(), adopted_attempt=adopted_attempt
+        )
         self._start_write(self.catalog.resolve_record(record), nodes)
         self._release_write(nodes, updates_storage_nodes=False)
 

@@ -406,6 +406,8 @@ class IndexSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     """The checkpoints from this step on are known to have input_fingerprint."""
     next_attempt: int = 0
     open_attempts: tuple[int, ...] = ()
+    adopted_attempt: tuple[int, int] | None = None
+    """The generation and number of an earlier attempt that is open too. A write-back sets it."""
     leased_steps: tuple[int, ...] = ()
     """Of the checkpoints that commands are reading, for a coordinator that restarts."""
     edit_ids: tuple[int, ...] = ()
@@ -588,8 +590,14 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     def is_attempt_resolved(self, generation: int, attempt: int) -> bool:
         """Whether no later record can name an object of attempt unless this one does."""
         if generation != self.version.generation:
-            return generation < self.version.generation
+            is_adopted = (generation, attempt) == self.index.adopted_attempt
+            return generation < self.version.generation and not is_adopted
         return attempt < self.index.next_attempt and attempt not in self.index.open_attempts
+
+    def may_adopt_attempt(self, generation: int, attempt: int) -> bool:
+        """Whether no later generation has run, and no node may have deleted attempt's objects."""
+        is_running = generation == self.version.generation == self.launch.running_generation
+        return is_running and not self.is_attempt_resolved(generation, attempt)
 
     def truncate_history(self, step: int) -> "ControlRecord":
         """Drop the checkpoints after step, the output that only they include, and the resizes."""

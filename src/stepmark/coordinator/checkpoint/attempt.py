@@ -1,7 +1,7 @@
 """The prepare phase of one checkpoint, and the manifest that results from it."""
 
 import statistics
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
 from stepmark.coordinator.checkpoint.placement import StorageMap
@@ -11,7 +11,7 @@ from stepmark.coordinator.checkpoint.upload_mode import MAX_GATED_SECONDS
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import may_accept_lost_output
 from stepmark.errors import CorruptionError, MismatchError
-from stepmark.protocol.agent import AgentReport, Snapshot, Upload
+from stepmark.protocol.agent import AgentReport, PreparedPart, Snapshot, Upload
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import (
@@ -46,6 +46,10 @@ class CheckpointAttempt:
         """Unless the job requested the snapshot, the attempt ends once every rank has sealed it."""
         self.sharing = SharingPlanner()
         self.gated_bytes_per_second = 0.0
+        self.rewritten_keys: Set[ObjectKey] = frozenset()
+        """Of the objects that an adoption has stored again for this attempt."""
+        self._durable_times: dict[int, float] = {}
+        """By rank: from when the loss of its machine would not have discarded the snapshot."""
         self._context = context
         self._generation = generation
         self._timeout = timeout
@@ -89,6 +93,13 @@ class CheckpointAttempt:
                 return None
         return upload.snapshot if upload else None
 
+    def find_durable_upload(self, report: AgentReport) -> Upload | None:
+        """Return the rank's upload if a manifest needs nothing more from its machine."""
+        upload = report.upload
+        if not (upload and upload.prepared and self._is_own(upload)):
+            return None
+        return upload if report.reference or not upload.snapshot.has_reference_step else None
+
     def add_checkpoint(
         self,
         record: ControlRecord,
@@ -109,19 +120,8 @@ class CheckpointAttempt:
                 outputs[rank] = (*truncate_output(outputs.get(rank, ()), segment.offset), segment)
             if sum(segment.size for segment in outputs.get(rank, ())) != output_size:
                 raise AttemptFailed(f"the output of rank {rank} has a gap before {output_size}")
-            parts.append(
-                Part(
-                    upload.snapshot.part_size,
-                    prepared.digest,
-                    prepared.base,
-                    prepared.delta,
-                    prepared.changed_blocks,
-                    output_size,
-                    reference=report.reference if self._is_own(report.upload) else b"",
-                    shared=prepared.shared,
-                    is_compressed=prepared.is_compressed,
-                )
-            )
+            reference = report.reference if self._is_own(report.upload) else b""
+            parts.append(create_part(upload.snapshot, prepared, reference))
         self._check_reused_objects(record, storage)
         accepted_lost_keys = self._check_output(record.replace_index(outputs=outputs))
         previous = record.get_newest_checkpoint()
@@ -160,11 +160,13 @@ class CheckpointAttempt:
         assert self.snapshot_time is not None
         prepared = [upload.prepared for upload in self.uploads if upload.prepared]
         first = self.uploads[0].snapshot
+        durable_times = (self._durable_times.get(rank, now) for rank in range(len(self.uploads)))
         return {
             "step": first.step,
             "attempt": self.number,
             "held": first.held,
             "commit_latency_seconds": now - self.snapshot_time,
+            "mean_part_durable_seconds": statistics.fmean(durable_times) - self.snapshot_time,
             **self.compute_snapshot_metrics(),
             "part_bytes": sum(upload.snapshot.part_size for upload in self.uploads),
             "sent_bytes": sum(part.sent_bytes for part in prepared),
@@ -201,7 +203,10 @@ class CheckpointAttempt:
         reused = [o for o in self._list_objects() if o.key[:2] != (self._generation, self.number)]
         reusable = record.find_reusable_objects() if reused else set()
         for stored in reused:
-            if not (stored in reusable and storage.may_reuse(stored)):
+            is_retained = stored in reusable or stored.key[:2] == record.index.adopted_attempt
+            if stored.key not in self.rewritten_keys and not (
+                is_retained and storage.may_reuse(stored)
+            ):
                 raise AttemptFailed(
                     f"rank {stored.key.rank % record.world_size} "
                     "reused an object that was replaced or lost a fragment"
@@ -273,6 +278,8 @@ class CheckpointAttempt:
                 sealed[rank] = upload
             if upload.seal if self.is_local else upload.prepared:
                 prepared[rank] = upload
+            if rank not in self._durable_times and self.find_durable_upload(report):
+                self._durable_times[rank] = now
         if len(sealed) == len(reports) and not self.is_local and not self.sharing.is_complete:
             self.sharing.update_plan(list(sealed.values()))
         missing_ranks = [rank for rank in range(len(reports)) if rank not in prepared]
@@ -292,6 +299,20 @@ class CheckpointAttempt:
             raise AttemptFailed(
                 f"no progress for {self._timeout:g} s; missing ranks: {join_names(missing_ranks)}"
             )
+
+
+def create_part(snapshot: Snapshot, prepared: PreparedPart, reference: bytes) -> Part:
+    return Part(
+        snapshot.part_size,
+        prepared.digest,
+        prepared.base,
+        prepared.delta,
+        prepared.changed_blocks,
+        snapshot.output_size,
+        reference=reference,
+        shared=prepared.shared,
+        is_compressed=prepared.is_compressed,
+    )
 
 
 def _merge_names(names_by_rank: Iterable[tuple[str, ...]]) -> tuple[str, ...]:

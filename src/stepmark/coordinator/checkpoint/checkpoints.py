@@ -19,6 +19,7 @@ from stepmark.coordinator.checkpoint.intervals import (
     estimate_machine_loss_share,
     estimate_seconds_between_failures,
 )
+from stepmark.coordinator.checkpoint.open_attempt import OpenAttempt, describe_open_attempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.upload_mode import LossModel
 from stepmark.coordinator.context import CoordinatorContext
@@ -93,6 +94,14 @@ class Checkpoints(Committer):
 
     def has_snapshot(self) -> bool:
         return self.attempt is not None and self.attempt.snapshot_time is not None
+
+    def get_open_attempt(
+        self, record: ControlRecord, reports: list[AgentReport]
+    ) -> OpenAttempt | None:
+        """Return what the next generation needs to finish the upload, if some part is durable."""
+        if self.attempt is None:
+            return None
+        return describe_open_attempt(self.attempt, record, reports, self.boundary_time)
 
     def is_failing(self, is_hold_required: bool) -> bool:
         """Whether the attempts keep aborting. A stop or a drain gets one attempt of its own."""

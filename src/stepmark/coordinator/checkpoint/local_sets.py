@@ -1,5 +1,7 @@
 """Commits the newest complete set of local snapshots before a generation starts its ranks.
 
+Without a complete set, it tries to finish the attempt that was uploading. See adoption.py.
+
 Invariants:
 - No step runs until the committed record names the generation as the running one.
 - Only the running generation's sets are eligible. The write that commits a set, or gives up on it,
@@ -12,11 +14,13 @@ Invariants:
 import enum
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from stepmark.coordinator.checkpoint.attempt import CheckpointAttempt
+from stepmark.coordinator.checkpoint.adoption import Adoption
+from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.committer import Committer
+from stepmark.coordinator.checkpoint.open_attempt import LocalSet, OpenAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.protocol.agent import AgentReport, LocalSnapshot, Permit
@@ -24,8 +28,8 @@ from stepmark.quorum.record import ControlRecord
 
 DEADLINE_TIMEOUTS = 4
 """The commit may take this many failure timeouts, or as long as the steps that it saves."""
-LocalSet = dict[int, LocalSnapshot]
-"""By the process id of the agent that holds each, in rank order."""
+MAX_ADOPTION_TRIES = 2
+"""The second follows the loss of a further machine, or damage that the read-back has found."""
 
 
 class SetPhase(enum.Enum):
@@ -43,18 +47,20 @@ class SetResolution(NamedTuple):
     lacks_rank: bool
 
 
-def list_local_sets(record: ControlRecord, reports: Iterable[AgentReport]) -> list[LocalSet]:
+def list_local_sets(record: ControlRecord, reports: Collection[AgentReport]) -> list[LocalSet]:
     """Return the eligible sets, complete or not, that are newer than the last commit."""
     newest = record.get_newest_checkpoint()
     sets: dict[tuple[int, int], dict[int, tuple[int, LocalSnapshot]]] = defaultdict(dict)
-    for report in reports:
-        if report.failure and report.failure.cause == "replay":
-            return []
+    for report in () if _has_replay_failure(reports) else reports:
         for local in report.local_snapshots:
             is_newer = newest is None or local.step > newest.step
             if is_newer and local.generation == record.launch.running_generation:
                 sets[local.attempt, local.step][local.rank] = (report.info.process_id, local)
     return [dict(sets[key][rank] for rank in sorted(sets[key])) for key in sorted(sets)]
+
+
+def _has_replay_failure(reports: Collection[AgentReport]) -> bool:
+    return any(report.failure and report.failure.cause == "replay" for report in reports)
 
 
 class SetCommit(Committer):
@@ -63,12 +69,18 @@ class SetCommit(Committer):
         context: CoordinatorContext,
         record: ControlRecord,
         allocate_attempt: Callable[[], int],
+        open_attempt: OpenAttempt | None = None,
     ) -> None:
         super().__init__(context, record.version.generation, allocate_attempt)
         self._name = self._generation if context.config.uses_local_snapshots else 0
         is_named = record.launch.running_generation == self._name
         self.phase = SetPhase.PROPOSED if is_named else SetPhase.SEARCHING
         self.snapshots: LocalSet = {}
+        self.adoption: Adoption | None = None
+        """Set while `attempt` finishes open_attempt."""
+        is_adopted = open_attempt and open_attempt.key == record.index.adopted_attempt
+        self._open_attempt = open_attempt if is_adopted else None
+        self._adoption_count = 0
         self._reports: list[AgentReport] = []
         self._start_time = self._deadline = 0.0
         self._storage_deadline: float | None = None
@@ -76,19 +88,29 @@ class SetCommit(Committer):
     def is_complete(self, record: ControlRecord) -> bool:
         return record.launch.running_generation == self._name
 
+    def needs_adopted_attempt(self) -> bool:
+        """Whether the next record must still keep the fragments of that attempt."""
+        is_open = self.phase in (SetPhase.SEARCHING, SetPhase.UPLOADING)
+        return is_open and self._open_attempt is not None
+
+    def list_open_attempts(self) -> list[int]:
+        numbers = super().list_open_attempts()
+        return (
+            numbers + self.adoption.list_open_attempts() if numbers and self.adoption else numbers
+        )
+
     def advance_commit(
-        self, now: float, record: ControlRecord, can_store: bool, may_wait: bool
+        self, now: float, record: ControlRecord, storage: StorageMap, may_wait: bool
     ) -> None:
         if self.phase is SetPhase.SEARCHING:
-            self._search_sets(now, record, can_store, may_wait)
+            self._search_sets(now, record, storage, may_wait)
         if self.phase is not SetPhase.UPLOADING:
             return
-        agents = self._context.registry.agents
-        for process_id, local in self.snapshots.items():
-            if process_id not in agents or local not in agents[process_id].local_snapshots:
-                self._abort_attempt(now, f"the snapshot of rank {local.rank} is lost")
-                return
-        self._reports = [agents[process_id] for process_id in self.snapshots]
+        try:
+            self._collect_reports(record, storage)
+        except AttemptFailed as error:
+            self._abort_attempt(now, str(error))
+            return
         self._advance_attempt(now, record, self._reports)
         if self.attempt and not self._is_prepared() and now > self._deadline:
             self._abort_attempt(now, f"timeout after {now - self._start_time:.0f} s")
@@ -104,10 +126,24 @@ class SetCommit(Committer):
         follows_failure = bool(self.attempt or record.launch.running_generation)
         return record, SetResolution(self._name, follows_failure, self._lacks_rank(record))
 
+    def _collect_reports(self, record: ControlRecord, storage: StorageMap) -> None:
+        assert self.attempt
+        if self.adoption:
+            if not self.attempt.uploads:
+                self._reports = self.adoption.collect_reports(record, storage, self.attempt)
+                self.snapshots = self.adoption.snapshots
+            return
+        agents = self._context.registry.agents
+        for process_id, local in self.snapshots.items():
+            if process_id not in agents or local not in agents[process_id].local_snapshots:
+                raise AttemptFailed(f"the snapshot of rank {local.rank} is lost")
+        self._reports = [agents[process_id] for process_id in self.snapshots]
+
     def _search_sets(
-        self, now: float, record: ControlRecord, can_store: bool, may_wait: bool
+        self, now: float, record: ControlRecord, storage: StorageMap, may_wait: bool
     ) -> None:
         config, registry = self._context.config, self._context.registry
+        can_store = storage.can_store()
         sets = list_local_sets(record, registry.agents.values())
         milestone = config.find_next_milestone(record.get_committed_step())
         worker_count = record.get_worker_count()  # No step has run with any other.
@@ -117,16 +153,15 @@ class SetCommit(Committer):
             if sum(local.step <= milestone for local in snapshots.values()) == worker_count
         ]
         if complete and can_store:
-            self.phase, self.snapshots, self._start_time = SetPhase.UPLOADING, complete[-1], now
+            self.snapshots, self._open_attempt, self._adoption_count = complete[-1], None, 0
             newest, members = record.get_newest_checkpoint(), list(complete[-1].values())
             step_count = members[0].step - (newest.step if newest else 0)
             saved_seconds = step_count * statistics.median(local.work_seconds for local in members)
-            timeout = DEADLINE_TIMEOUTS * config.failure_timeout
-            self._deadline = now + max(timeout, saved_seconds)
-            self.attempt = self._create_attempt(timeout)
-            self.permit = Permit(self.attempt.number, due=True, hold=True)
+            self._start_attempt(now, saved_seconds)
             return
-        if complete:  # A restarted storage node takes fragments only once it is confirmed.
+        source = self._open_attempt
+        if (complete or source) and not can_store:
+            # A restarted storage node takes fragments only once it is confirmed.
             self._storage_deadline = self._storage_deadline or now + config.failure_timeout
             if now < self._storage_deadline:
                 return
@@ -136,8 +171,55 @@ class SetCommit(Committer):
         may_complete = len(registry.agents) < record.world_size or (
             sets and is_restarting and self._lacks_rank(record)
         )
-        if not (record.launch.running_generation and may_complete and may_wait):
+        is_waiting = bool(record.launch.running_generation and may_complete and may_wait)
+        if source and can_store and source.step <= milestone:
+            steps = (local.step for snapshots in sets for local in snapshots.values())
+            if not (is_waiting and any(source.step < step <= milestone for step in steps)):
+                self._start_adoption(now, record, storage, source, is_waiting)
+        if not (is_waiting or self.attempt):
             self.phase = SetPhase.ABANDONED
+
+    def _start_attempt(self, now: float, saved_seconds: float) -> CheckpointAttempt:
+        timeout = DEADLINE_TIMEOUTS * self._context.config.failure_timeout
+        if not self._adoption_count:  # A further try keeps the deadline.
+            self._start_time, self._deadline = now, now + max(timeout, saved_seconds)
+        self.phase, self.attempt = SetPhase.UPLOADING, self._create_attempt(timeout)
+        self.permit = Permit(self.attempt.number, due=True, hold=True)
+        return self.attempt
+
+    def _start_adoption(
+        self,
+        now: float,
+        record: ControlRecord,
+        storage: StorageMap,
+        source: OpenAttempt,
+        is_waiting: bool,
+    ) -> None:
+        """Do nothing if the rollback is quicker. is_waiting: a missing agent may still report."""
+        context = self._context
+        adoption = Adoption(context, source, self._allocate_attempt, not self._adoption_count)
+        try:
+            if _has_replay_failure(context.registry.agents.values()):
+                raise AttemptFailed("a replay check has failed")
+            adoption.plan_sources(record, storage)
+            if (seconds := adoption.estimate_seconds()) >= source.saved_seconds:
+                raise AttemptFailed(
+                    f"it would take {seconds:.1f} s, and the steps {source.saved_seconds:.1f} s"
+                )
+        except AttemptFailed as error:
+            if not is_waiting:
+                context.log_event("adoption_skipped", step=source.step, message=str(error))
+            return
+        self._start_attempt(now, source.saved_seconds).sharing = source.sharing
+        self.adoption = adoption
+        self._adoption_count += 1
+        context.log_event(
+            "adoption",
+            step=source.step,
+            lost_ranks=adoption.list_lost_ranks(),
+            upload_count=source.world_size - len(adoption.stored_ranks),
+            saved_seconds=source.saved_seconds,
+        )
 
     def _is_agent_starting(self, now: float) -> bool:
         """Whether a live launcher is still restarting an agent, as on a busy machine."""
@@ -159,9 +241,15 @@ class SetCommit(Committer):
         return not ranks.issuperset(range(record.world_size))
 
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
-        attempt.log_commit(now, commit_latency_seconds=now - self._start_time, on_demand=True)
-        self.snapshots = {}
+        fields = {"on_demand": True} | ({"adopted": True} if self.adoption else {})
+        attempt.log_commit(now, commit_latency_seconds=now - self._start_time, **fields)
+        self.snapshots, self.adoption, self._open_attempt, self._reports = {}, None, None, []
 
     def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
+        adoption, self.adoption = self.adoption, None
         self.phase, self.snapshots = SetPhase.ABANDONED, {}
+        if adoption:
+            if self._adoption_count < MAX_ADOPTION_TRIES and now < self._deadline:
+                self.phase = SetPhase.SEARCHING
+            return f"cannot finish the interrupted checkpoint: {reason}"
         return f"cannot commit the local snapshots: {reason}"

@@ -60,6 +60,8 @@ class IndexWriter:
         """
         record = self._follow_launch(inputs, record, is_launch_starting)
         record, changes = self._add_checkpoint(inputs, record)
+        if inputs.has_ended or not self._set_commit.needs_adopted_attempt():
+            record = record.replace_index(adopted_attempt=None)
         if changes.added_snapshot:
             record = record.replace_index(archive=reopen_archive(record.archive))
         if not inputs.is_restoring:
