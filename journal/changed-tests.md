@@ -550,3 +550,15 @@ Not yet read by a model that did not write the change.
 | `test_stored_library_job_resumes_to_the_expected_bits`, for `e1dbadc` | `--allow-change dependencies` | That job stores the version of every loaded library, and the platforms have other versions of PyTorch. The bits are still compared. |
 | `test_pairs_of_ranks_still_share_a_generator` (expected failure) | Replaced by `test_generator_that_pairs_of_ranks_share_needs_a_function` | It requires the refusal, and then makes the same comparison with the remedy. |
 | `test_function_for_an_object_keeps_the_attributes_outside_its_state_dict` (expected failure) | Replaced by `test_object_attributes.py` | The attribute is restored exactly, or refused by name. |
+
+
+## Backups of original disks
+
+Not yet read by a model that did not write the change. All are in `tests/simulation/test_copied_disk_scenarios.py`.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files` | The files may be in the disk's backup, and the disks are no longer ignored. | All three disks must keep their files in every case, also after a restart of the coordinators. One case allowed a loss. |
+| `test_one_own_disk_refuses_a_copy_that_holds_its_whole_checkpoint` | Replaced by `test_one_own_disk_beside_those_of_a_copy_keeps_its_files` | It was an expected failure. The record and the manifests are compared too. |
+| `test_two_old_images_of_an_earlier_launch_are_ignored_and_join_once_empty` | Renamed. Once the job runs, the images join with a backup, and are not emptied. | The refusal at the election, the repair and the result are still checked. |
+| `test_new_leader_does_not_record_an_ended_process_in_place_of_its_successor` | Its precondition also looks among the excluded nodes. | The stale report still exists, and the final assertions are the same. |

@@ -1,4 +1,4 @@
-Status: limit, for one original disk
+Status: fixed; a limit for an original disk whose clone never ran
 
 # A disk from a copy of the job is adopted while too many of the job's own disks are missing
 
@@ -37,12 +37,30 @@ such nodes prove a copy. The coordinator then ignores every disk that knows the 
 | An operator who reads the refusal ends the machines one by one, and the last original adopts the copy. | The refusal lasts for the coordinator's life. |
 | Two old images of an earlier launch look the same. | They are outside the model. The message says to start them with a new directory once the job runs. Old images of the record's own launch prove no copy. |
 
-**Third fix.** Originals that started after the copy's disks had elected a leader each counted as the one old image. A coordinator now keeps
-the record that was adopted, and compares each node's first report with it. From the second suspect on, they are ignored and named. The first
-waits up to 3 T for a second, if voters are still missing. `test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files` shows it.
+**Third fix, since deleted.** Originals that started after the copy's disks had elected a leader each counted as the one old image. A coordinator
+kept the adopted record, and ignored them from the second suspect on. That missed a single original, originals that replaced the copy's disks one by
+one, and any that joined after the coordinators had restarted.
 
-**Limit.** One original disk beside the copy's equals one old image, which must catch up. Its loss is within the original's tolerance.
-Later ones count as old images too if each replaces a copy's disk that has already reported, or if the coordinators have restarted since the election.
+**Fourth fix.** No lineage can decide these cases. The copy's record really descends from the original's, and the original disk is, byte for byte, an old
+image of its clone. So the disk no longer needs the decision.
 
-**Tests.** In `tests/simulation/test_copied_disk_scenarios.py`: `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing`
-and the four after it. The last is the limit's expected failure.
+| Option, by reasoning only | Verdict |
+|---|---|
+| Refuse each disk that never ran its recorded process | A real old image would need an operator, and three voters would stay without redundancy. |
+| Tell a copy from its original by the inode and `ctime` of a file | It misses a cloned volume, and takes a directory after `chown` or a move to another file system for a copy. |
+| Back up every disk that has missed a launch | Each machine that is late for a launch would keep its share of the checkpoints for ever. |
+| Back up each disk that never ran its recorded process, and then let it catch up | Chosen. |
+
+The coordinator excludes such a disk until it reports the backup, so no write can replace the evidence first. The backup consists of hard links, and the
+fragment store no longer recycles a file with a second link. The record also keeps the process ids of nodes without a vote, and of former nodes: otherwise an
+original that was 3 T late had none. Two originals at the election still refuse the copy, because that also prevents a resume of the wrong history.
+
+**Cost.** A real old image keeps its old fragments until an operator deletes them, and joins one round trip later. The record grows by 19 bytes for each node
+without a vote, and for each of up to 64 former nodes, or as many as it has storage nodes.
+
+**Limit.** If the copy ran without the clone of a disk, the original has run every process that the record names for it. All disks then hold the same bytes as
+if that machine had been away while its own job went on, which is routine and must free its space. The same holds once the record has dropped a former node's id.
+
+**Tests.** In `tests/simulation/test_copied_disk_scenarios.py`: `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing` and those whose names end
+in `keep_their_files` or `keeps_its_files`. `test_own_disk_whose_clone_never_ran_keeps_its_files` is the limit's expected failure. On real processes,
+`test_original_disks_that_join_a_copy_can_be_restored_from_their_backups` resumes the original from the backups.

@@ -43,7 +43,7 @@ def _encode_content(record: ControlRecord, process_ids: dict[int, int] | None = 
     record = replace(record, version=version).replace_index(next_attempt=0, open_attempts=())
     record = record.replace_index(adopted_attempt=None)
     record = record.replace_index(outputs=dict(sorted(record.outputs.items())))
-    record = replace(record, member_process_ids=process_ids or {})
+    record = replace(record, member_process_ids=process_ids or {}, other_process_ids=())
     return msgspec.msgpack.encode(record, enc_hook=tuple)  # For SpooledParts.
 
 

@@ -31,6 +31,7 @@ class Disk:
     is_copy: bool = False
     """It is from another copy of the job."""
     manifests: dict[bytes, bytes] = field(default_factory=dict)
+    backups: list["Disk"] = field(default_factory=list)
 
     def create_image(self) -> "Disk":
         return Disk(

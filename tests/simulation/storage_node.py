@@ -9,6 +9,7 @@ from stepmark.quorum.messages import ConfirmFragments, ManifestContents, Storage
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.machine import (
     ApplyCommit,
+    CreateBackup,
     PersistState,
     Relay,
     ServeManifests,
@@ -165,6 +166,8 @@ class StorageNode(Node):
                 case PersistState():
                     self._unsynced = action.state
                     self._call_after_io(self._finish_sync, delay_seconds=self.sync_delay_seconds)
+                case CreateBackup():
+                    self._call_after_io(self._create_backup)
                 case VerifyFragments():
                     self._call_after_io(self._verify_fragments, action.request, sender)
                 case ApplyCommit():
@@ -186,6 +189,11 @@ class StorageNode(Node):
                     )
                 case Relay():
                     network.send(self, network.nodes_by_address.get(action.address), action.message)
+
+    def _create_backup(self) -> None:
+        if has_succeeded := not self.disk.is_failing:
+            self.disk.backups.append(self.disk.create_image())
+        self._execute_actions(self.machine.handle_backup_finished(self.read_clock(), has_succeeded))
 
     def _start_manifest_action(self) -> None:
         action = self._manifest_queue[0]

@@ -343,7 +343,7 @@ def test_two_own_disks_refuse_a_copy_that_holds_its_whole_checkpoint(node_count,
 
 
 @pytest.mark.parametrize("node_count", [5, 7])
-def test_two_old_images_of_an_earlier_launch_are_ignored_and_join_once_empty(node_count):
+def test_two_old_images_of_an_earlier_launch_are_ignored_until_the_job_runs(node_count):
     cluster = start_stopped_cluster(node_count)
     images = {host: host.disk.create_image() for host in cluster.list_hosts("storage")[:2]}
     cluster.relaunch_job()
@@ -360,38 +360,50 @@ def test_two_old_images_of_an_earlier_launch_are_ignored_and_join_once_empty(nod
     cluster.cut_power(*images)
     cluster.run_until_step(30)
     cluster.start(*images)
-    ignored = "ignoring host0-storage, host1-storage, whose --dir is from"
-    cluster.run_until(lambda: any(ignored in status.message for status in cluster.list_statuses()))
-    cluster.run_until_step(cluster.get_committed_step() + 4)
-    for host in images:
-        cluster.replace_disk(host)
-    cluster.start(*images)
+    cluster.run_until(lambda: all(map(is_confirmed, images)))
+    assert all(len(host.disk.backups) == 1 for host in images)
     wait_until_repaired(cluster)
     cluster.run_to_end()
 
 
-@pytest.mark.parametrize(
-    ("delay_seconds", "gap_seconds", "kept_count"),
-    [(1.0, 0.0, 3), (1.0, 1.0, 3), (LONG_WAIT_SECONDS, 1.0, 3), (1.0, LONG_WAIT_SECONDS, 2)],
-)
-def test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files(
-    delay_seconds, gap_seconds, kept_count
-):
-    """The first counts as an old image if no second one follows it in time."""
-    cluster = start_stopped_cluster(9)
-    late, disks = cluster.list_hosts("storage")[:3], run_copy(cluster, 8.0)
-    images = {host: host.disk.create_image() for host in late[-kept_count:]}
-    for host in cluster.list_hosts("storage")[3:]:
-        host.disk = disks[host.name]
-        cluster.checker.manifests.observe_files(host.disk, host.disk.manifests)
+def start_on_copy(cluster, copied_disks, absent_hosts=()):
+    """Relaunch without agents, and without the checks that the copy's history would violate."""
+    for host in cluster.list_hosts("storage"):
+        if host.name in copied_disks:
+            host.disk = copied_disks[host.name]
+            cluster.checker.manifests.observe_files(host.disk, host.disk.manifests)
     cluster.observe_commit = lambda record: None
     cluster.checker.observe_deletion = lambda disk, fragment: None
     cluster.checker.manifests.observe_retirement = lambda disk, fragments: None
     cluster.checker.manifests.observe_file_deletion = lambda disk, digest: None
     cluster.relaunch_job()
-    cluster.cut_power(*late, *cluster.list_hosts("agent"))  # The checker would reject a restore.
+    cluster.cut_power(*absent_hosts, *cluster.list_hosts("agent"))
+
+
+def assert_contents_are_kept(disk, image):
+    kept = disk.backups[0] if disk.backups else disk
+    assert kept.state.encoded_record == image.state.encoded_record
+    assert (kept.fragments, kept.manifests) == (image.fragments, image.manifests)
+
+
+@pytest.mark.parametrize("restarts_coordinators", [False, True])
+@pytest.mark.parametrize(
+    ("delay_seconds", "gap_seconds"),
+    [(1.0, 0.0), (1.0, 1.0), (LONG_WAIT_SECONDS, 1.0), (1.0, LONG_WAIT_SECONDS)],
+)
+def test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files(
+    delay_seconds, gap_seconds, restarts_coordinators
+):
+    cluster = start_stopped_cluster(9)
+    late, disks = cluster.list_hosts("storage")[:3], run_copy(cluster, 8.0)
+    images = {host: host.disk.create_image() for host in late}
+    start_on_copy(cluster, {h.name: disks[h.name] for h in cluster.list_hosts("storage")[3:]}, late)
     cluster.run_until(cluster.find_leader)
     cluster.run_for(delay_seconds)
+    if restarts_coordinators:
+        cluster.cut_power(*cluster.list_hosts("coordinator"))
+        cluster.start(*cluster.list_hosts("coordinator"))
+        cluster.run_until(cluster.find_leader)
     for host in late:
         cluster.start(host)
         cluster.run_for(gap_seconds)
@@ -399,10 +411,91 @@ def test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files(
     cluster.crash_node(cluster.find_leader())
     cluster.run_for(LONG_WAIT_SECONDS)
     for host, image in images.items():
-        assert host.disk.fragments == image.fragments
-        assert host.disk.state.encoded_record == image.state.encoded_record
-    names = ", ".join(f"{host.name}-storage" for host in images)
-    assert f"ignoring {names}, whose --dir is from" in cluster.find_leader().get_status().message
+        assert_contents_are_kept(host.disk, image)
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_own_disks_that_replace_those_of_a_copy_one_by_one_keep_their_files(node_count):
+    cluster = start_stopped_cluster(node_count)
+    originals = {host: host.disk for host in cluster.list_hosts("storage")}
+    start_on_copy(cluster, run_copy(cluster, 8.0))
+    cluster.run_until(cluster.find_leader)
+    for host, disk in originals.items():
+        image = disk.create_image()
+        cluster.cut_power(host)
+        host.disk = disk
+        cluster.start(host)
+        cluster.run_for(LONG_WAIT_SECONDS)
+        assert_contents_are_kept(disk, image)
+
+
+def test_own_disk_without_a_vote_keeps_its_files():
+    cluster = start_cluster(storage_nodes=5, has_witnesses=False, step_count=200)
+    added = cluster.add_hosts([("storage",)] * 6)
+    for host in added:
+        host.failure_domain = "large-rack"
+    cluster.relaunch_job()
+    cluster.run_until_step(cluster.get_committed_step() + 20)
+    stop_and_shut_down(cluster)
+    own = next(h for h in added if h.disk.state.node_id not in cluster.checker.newest.voters)
+    image, disks = own.disk.create_image(), run_copy(cluster, 8.0)
+    del disks[own.name]
+    start_on_copy(cluster, disks)
+    cluster.run_until(lambda: is_confirmed(own))
+    assert_contents_are_kept(own.disk, image)
+
+
+@pytest.mark.parametrize("has_stored_process_ids", [False, True])
+def test_one_own_disk_beside_those_of_a_copy_keeps_its_files(has_stored_process_ids):
+    cluster = start_stopped_cluster(3)
+    own, *hosts = cluster.list_hosts("storage")
+    disks = run_copy(cluster, 8.0)
+    if not has_stored_process_ids:  # As release 0.4.0 left it.
+        own.disk.state = replace(own.disk.state, process_ids=(), confirmed_sequence=None)
+    image = own.disk.create_image()
+    start_on_copy(cluster, {host.name: disks[host.name] for host in hosts})
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert is_confirmed(own)
+    assert_contents_are_kept(own.disk, image)
+
+
+def test_own_disk_whose_backup_fails_is_ignored_and_named():
+    cluster = start_stopped_cluster(5)
+    own, *hosts = cluster.list_hosts("storage")
+    image, disks = own.disk.create_image(), run_copy(cluster, 8.0)
+    own.disk.is_failing = True
+    start_on_copy(cluster, {host.name: disks[host.name] for host in hosts})
+    cluster.run_for(LONG_WAIT_SECONDS)
+    expected = f"ignoring {own.name}-storage until it has backed up its --dir"
+    assert expected in cluster.find_leader().get_status().message
+    own.disk.is_failing = False
+    cluster.run_until(lambda: is_confirmed(own))
+    assert_contents_are_kept(own.disk, image)
+
+
+def test_disk_that_was_only_away_for_several_launches_makes_no_backup():
+    cluster = start_cluster(storage_nodes=5, step_count=400)
+    absent = cluster.list_hosts("storage")[0]
+    for _ in range(2):
+        cluster.relaunch_job()
+        cluster.cut_power(absent)
+        cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.start(absent)
+    cluster.run_until(lambda: is_confirmed(absent))
+    assert not any(host.disk.backups for host in cluster.list_hosts("storage"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy_ahead_is_adopted")
+def test_own_disk_whose_clone_never_ran_keeps_its_files():
+    cluster = start_stopped_cluster(5)
+    own = cluster.list_hosts("storage")[0]
+    image = own.disk.create_image()
+    cluster.hosts.remove(own)
+    disks = run_copy(cluster, 8.0)
+    cluster.hosts.append(own)
+    start_on_copy(cluster, disks)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert_contents_are_kept(own.disk, image)
 
 
 def test_many_restarts_of_two_lagging_nodes_prove_no_copy():
@@ -418,22 +511,6 @@ def test_many_restarts_of_two_lagging_nodes_prove_no_copy():
     heal_network(cluster)
     cluster.relaunch_job()
     cluster.run_to_end()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one disk may be an old image")
-def test_one_own_disk_refuses_a_copy_that_holds_its_whole_checkpoint():
-    cluster = start_stopped_cluster(3)
-    own, *hosts = cluster.list_hosts("storage")
-    image, disks = own.disk.create_image(), run_copy(cluster, 8.0)
-    for host in hosts:
-        host.disk = disks[host.name]
-    cluster.observe_commit = lambda record: None
-    cluster.checker.observe_deletion = lambda disk, fragment: None
-    cluster.relaunch_job()
-    for node in cluster.list_nodes("agent"):  # The checker would reject their restore.
-        node.kill()
-    cluster.run_for(LONG_WAIT_SECONDS)
-    assert own.disk.fragments.keys() >= image.fragments.keys()
 
 
 def start_older_clone(cluster, original):
@@ -528,7 +605,8 @@ def test_new_leader_does_not_record_an_ended_process_in_place_of_its_successor()
     cluster.run_until(lambda: is_confirmed(host))
     cluster.crash_node(leader)
     cluster.run_until(lambda: standby.machine.proposer.pending)
-    assert standby.machine.registry.storage[host.disk.state.node_id].info.process_id == ended_id
+    reports = standby.machine.registry.list_job_disks()
+    assert reports[host.disk.state.node_id].info.process_id == ended_id
     cluster.run_until(cluster.find_leader)
     heal_network(cluster)
     cluster.run_for(LONG_WAIT_SECONDS)

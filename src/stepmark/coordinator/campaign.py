@@ -102,20 +102,25 @@ class Campaign:
         return self._may_create and self._priority == 0 and not self._registry.job_id
 
     def describe_copied_disks(self) -> str:
-        reports = self._registry.excluded.values()
-        names = [r.info.name for r in reports if r.node_id in self._copied_disks.proven]
+        reports, copied = self._registry.excluded.values(), self._copied_disks
+        names = [r.info.name for r in reports if r.node_id in copied.proven]
         if names:
             message = (
                 f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
                 "keep that directory, and restart with the right one or a new one"
             )
-            if originals := self._copied_disks.original_names:
+            if originals := copied.original_names:
                 message += (
                     f"; if instead {join_names(originals)} have old disk images, "
                     "restart the job without them, with --accept-bare-majority if it then waits, "
-                    "and start them with a new --dir once it runs"
+                    "and start them once it runs"
                 )
             return message
+        if names := [r.info.name for r in reports if r.node_id in copied.awaiting_backup]:
+            return (
+                f"ignoring {join_names(names)} until it has backed up its --dir, "
+                "which is an old image, or is from another copy of this job"
+            )
         duplicates = self._registry.list_proven_duplicates()
         if names := [report.info.name for report in duplicates if report.confirmed]:
             return (
@@ -159,9 +164,10 @@ class Campaign:
         if is_behind:
             return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"
         message = f"waiting for a quorum of storage nodes; missing: {names}"
-        if self._registry.excluded and not self._copied_disks.proven:
+        copied = self._copied_disks
+        if len(self._registry.excluded) > len(copied.awaiting_backup) and not copied.proven:
             message += "; the records of some nodes are far ahead of the others'"
-            if self._copied_disks.lacks_fragments:
+            if copied.lacks_fragments:
                 message += (
                     ", and their newest checkpoint is unreadable; "
                     f"if no --dir is from another copy of this job, and {BARE_MAJORITY_ADVICE}"

@@ -2,6 +2,10 @@
 
 Their record would be written to all other nodes, which would then delete their fragments.
 To ignore a node is always safe: the quorum rule treats it as unreachable.
+
+An original disk beside those of a copy that has run further cannot be told from an old image.
+Invariant: a disk that never ran the process which a record names for it makes a backup before it
+gets that record.
 """
 
 from collections import Counter
@@ -15,6 +19,8 @@ from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Version
 from stepmark.quorum.shutdown import find_wiped_members
 
+_BACKUP_RETRY_SECONDS = 0.25
+
 
 class CopiedDisks:
     def __init__(self, proposer: Proposer, failure_timeout: float) -> None:
@@ -24,6 +30,8 @@ class CopiedDisks:
         """The nodes that are ahead stay excluded, because their newest checkpoint is unreadable."""
         self.original_names: set[str] = set()
         """The nodes that never ran the processes which a copy's record names for them."""
+        self.awaiting_backup: set[int] = set()
+        """The nodes that are excluded only until they have made a backup."""
         self._copy_launch_ids: set[int] = set()
         """Kept while those nodes exit one by one: the last would otherwise adopt the copy."""
         self._proposer = proposer
@@ -31,18 +39,19 @@ class CopiedDisks:
         self._seen: set[int] = set()
         self._deadline: float | None = None
         self._is_admitted = False
-        self._late_disks = _LateDisks(proposer, self._timeout)
+        self._backup_request_time = float("-inf")
 
     def choose_excluded_nodes(self, now: float, reports: LiveNodes) -> set[int]:
         """reports has the job's storage nodes and witnesses, also those that are excluded."""
         nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
-        late = self._late_disks.choose_excluded_nodes(now, nodes)
-        excluded = self._find_copies(
-            now, reports, {n: r for n, r in nodes.items() if n not in late}
-        )
-        if self._late_disks.is_copy_proven:
-            self.proven |= late
-        return excluded | late
+        excluded = self._find_copies(now, reports, nodes)
+        others = {node: report for node, report in nodes.items() if node not in excluded}
+        self.awaiting_backup = _find_nodes_without_backup(others, self._proposer)
+        if self.awaiting_backup and now - self._backup_request_time >= _BACKUP_RETRY_SECONDS:
+            self._backup_request_time = now
+            for node in sorted(self.awaiting_backup):
+                self._proposer.request_backup(nodes[node])
+        return excluded | self.awaiting_backup
 
     def _find_copies(self, now: float, reports: LiveNodes, nodes: LiveNodes) -> set[int]:
         self.proven, self.lacks_fragments = _find_diverged_nodes(nodes, self._proposer), False
@@ -126,64 +135,30 @@ class CopiedDisks:
         )
 
 
-class _LateDisks:
-    """Protects the original's disks that report only after a copy's have elected a leader.
-
-    The leader's writes replace the evidence, so they are compared with the record that it adopted.
-    """
-
-    def __init__(self, proposer: Proposer, timeout: float) -> None:
-        self._proposer = proposer
-        self._timeout = timeout
-        self._record: ControlRecord | None = None
-        self._is_adopted = False
-        self._seen: set[int] = set()
-        self._suspect_times: dict[int, float] = {}
-        """Of the first report of each node that had then never run its process of _record."""
-
-    @property
-    def is_copy_proven(self) -> bool:
-        return len(self._suspect_times) > 1
-
-    def choose_excluded_nodes(self, now: float, nodes: LiveNodes) -> set[int]:
-        """A single suspect may be an old image. It waits for a second only while some are late."""
-        if not self._is_adopted:
-            self._follow_election(nodes)
-        if (record := self._record) is None:
-            return set()
-        named = record.member_process_ids.keys() | record.voters  # No other can be a suspect.
-        for node in (nodes.keys() & named) - self._seen:
-            self._seen.add(node)
-            if _has_missed_launch(nodes[node], record):
-                self._suspect_times[node] = now
-        if not (self._is_adopted and self._suspect_times):
-            return set()
-        is_recent = now - min(self._suspect_times.values()) < self._timeout
-        if not (self.is_copy_proven or (is_recent and not self._seen.issuperset(record.voters))):
-            return set()
-        return {
-            n for n in self._suspect_times if n in nodes and _has_missed_launch(nodes[n], record)
-        }
-
-    def _follow_election(self, nodes: LiveNodes) -> None:
-        known = self._proposer.known
-        is_electing = self._proposer.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING)
-        if is_electing and known is not self._record:
-            self._record, self._seen, self._suspect_times = known, set(), {}
-        if self._record:
-            writers = create_lineage(self._record).writers
-            self._is_adopted = any(
-                report.confirmed and (not writers or report.lineage.has_writer(writers[0][0]))
-                for report in nodes.values()
-            )
+def _find_nodes_without_backup(nodes: LiveNodes, proposer: Proposer) -> set[int]:
+    """Return the nodes on whose disks the record that may be written to them has not run."""
+    record = proposer.known
+    restarted = [r for r in nodes.values() if not (r.confirmed or r.is_witness or r.has_backup)]
+    if not (record and restarted):
+        return set()
+    is_elected = proposer.phase in (ProposerPhase.WRITING_BACK, ProposerPhase.LEADING)
+    if not is_elected and all(report.accepted < record.version for report in nodes.values()):
+        return set()  # No election of these nodes adopts record.
+    process_ids = dict(record.other_process_ids) | record.member_process_ids
+    return {
+        report.node_id
+        for report in restarted
+        if process_ids.get(report.node_id)
+        not in (None, report.info.process_id, *report.process_ids)
+        and record.version.sequence > _get_last_unattested_sequence(report)
+    }
 
 
-def _has_missed_launch(report: StorageReport, record: ControlRecord) -> bool:
-    """Whether record's last launch has used the node's identity, but not its disk."""
-    return _lacks_process(report, record) and any(
-        not report.lineage.has_writer(launch_id)
-        for launch_id, _ in create_lineage(record).writers[:1]
-    )
+def _get_last_unattested_sequence(report: StorageReport) -> int:
+    """Up to this sequence, the disk's own history may name a process that it has not stored."""
+    if report.confirmed_sequence is None:  # Release 0.4.0 stored none.
+        return report.accepted.sequence + 1
+    return report.confirmed_sequence
 
 
 def _lacks_process(report: StorageReport, record: ControlRecord) -> bool:

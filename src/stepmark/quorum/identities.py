@@ -10,6 +10,8 @@ from stepmark.quorum.record import ControlRecord, Location
 
 FORMER_NAME_PREFIX = "formerly "
 """No live node has such a name, so none is taken for the successor of the absent node."""
+MIN_FORMER_NODE_COUNT = 64
+"""A record has the process ids of this many former storage nodes, or as many as it lists."""
 
 
 def find_successors(
@@ -39,10 +41,19 @@ def is_replaced(record: ControlRecord, report: StorageReport) -> bool:
 
 
 def update_process_ids(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:
-    """A member that is not in nodes keeps its last process id."""
+    """A node that is not in nodes keeps its last process id."""
     process_ids = record.member_process_ids | {n: r.info.process_id for n, r in nodes.items()}
     members = sorted(record.get_members() & process_ids.keys())
-    return replace(record, member_process_ids={node: process_ids[node] for node in members})
+    others = dict(record.other_process_ids) | process_ids
+    for node in members:
+        del others[node]
+    listed = [(node, others.pop(node)) for node in record.storage_nodes if node in others]
+    former = list(others.items())[-max(MIN_FORMER_NODE_COUNT, len(record.storage_nodes)) :]
+    return replace(
+        record,
+        member_process_ids={node: process_ids[node] for node in members},
+        other_process_ids=(*former, *listed),
+    )
 
 
 def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:

@@ -83,6 +83,8 @@ class StorageReport(Struct, frozen=True, tag=True, omit_defaults=True):
     """The process has not yet compared its fragments with the manifests of a commit."""
     received: Version = NO_VERSION
     """The record that the node is syncing, or `accepted`. It is no vote: it prevents a resend."""
+    has_backup: bool = False
+    """The process has completed a BackUpDirectory."""
 
     @property
     def has_stored_process_id(self) -> bool:
@@ -159,6 +161,10 @@ class ManifestContents(Struct, frozen=True, tag=True):
     contents: tuple[bytes, ...]
 
 
+class BackUpDirectory(Struct, frozen=True, tag=True):
+    """Asks a node to keep its files, because the job's record has run on another disk since."""
+
+
 class ReadRecord(Struct, frozen=True, tag=True):
     pass
 
@@ -203,6 +209,7 @@ MessageToStorage = (
     | ReadManifests
     | ManifestContents
     | ConfirmFragments
+    | BackUpDirectory
 )
 RELAY_FAN_OUT = 16
 LARGE_WRITE_FAN_OUT = 4

@@ -27,6 +27,7 @@ from stepmark.quorum.manifests.replication import (
 )
 from stepmark.quorum.manifests.spooled import Spool, keep_in_memory
 from stepmark.quorum.messages import (
+    BackUpDirectory,
     ManifestContents,
     ReadManifests,
     ReadRecord,
@@ -167,6 +168,9 @@ class Proposer:
             self._probe += 1
             self._send(holders[self._probe % len(holders)].info.process_id, ReadRecord())
         return None
+
+    def request_backup(self, report: StorageReport) -> None:
+        self._send(report.info.process_id, BackUpDirectory())
 
     def observe_disks(self, nodes: LiveNodes) -> None:
         """nodes are all live nodes. The write-back overwrites the evidence that it relies on."""

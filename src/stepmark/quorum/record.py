@@ -445,6 +445,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     diagnostics: DiagnosticsSection = field(default_factory=DiagnosticsSection)
     member_process_ids: dict[int, int] = field(default_factory=dict)
     """For each member, the only process that may vote as a confirmed one."""
+    other_process_ids: tuple[tuple[int, int], ...] = ()
+    """The node id and last process id of each recent storage node without a vote, oldest first."""
     storage_nodes: tuple[int, ...] = ()
     """All of them, with or without a vote. A majority has synced every file of the catalog."""
     catalog: CatalogReference | None = None

@@ -201,11 +201,11 @@ class FragmentStore:
             path = get_fragment_path(self.data_dir, fragment)
             try:
                 path.with_name(path.name + _DAMAGED_SUFFIX).unlink(missing_ok=True)
-                size = path.stat().st_size
-                if size < IO_BYTES:
+                status = path.stat()
+                if status.st_size < IO_BYTES or status.st_nlink > 1:  # A backup shares the file.
                     path.unlink()
                 else:
-                    freed.append((size, path.rename(self._create_incoming_path())))
+                    freed.append((status.st_size, path.rename(self._create_incoming_path())))
             except FileNotFoundError:
                 pass
             except OSError as error:

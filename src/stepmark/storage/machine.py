@@ -12,6 +12,7 @@ from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.fragment_batches import expand_batches
 from stepmark.quorum.lineage import NO_LINEAGE, create_lineage
 from stepmark.quorum.messages import (
+    BackUpDirectory,
     ConfirmFragments,
     FragmentsConfirmed,
     ManifestContents,
@@ -51,6 +52,13 @@ class PersistState:
 
 
 @dataclass(frozen=True)
+class CreateBackup:
+    """Durably keep the directory's contents as of version, then call handle_backup_finished."""
+
+    version: Version
+
+
+@dataclass(frozen=True)
 class ApplyCommit:
     """Note encoded_record as committed, for offline readers, and delete what it has retired."""
 
@@ -83,6 +91,7 @@ StorageAction = (
     Publish
     | Reply
     | PersistState
+    | CreateBackup
     | ApplyCommit
     | VerifyFragments
     | Relay
@@ -143,7 +152,7 @@ class StorageMachine:
             self._voter_count = len(record.voters) if state.node_id in record.voters else 0
             self._newest_object = record.find_newest_object()
         self._leader_time = float("-inf")
-        self._persisting = False
+        self._persisting = self._is_backing_up = self._has_backup = False
         self._report_count = 0
 
     def handle_message(self, now: float, message: MessageToStorage) -> list[StorageAction]:
@@ -168,6 +177,11 @@ class StorageMachine:
                 if self.manifests.protect_catalog(message.offer.version, message.offer.digest):
                     self.manifests.add_files(message.contents)
                 return [*_list_relays(message), *self.manifests.start_operations()]
+            case BackUpDirectory() if not (
+                self._is_backing_up or self._has_backup or acceptor.confirmed
+            ):
+                self._is_backing_up = True
+                return [CreateBackup(acceptor.durable.accepted)]
             case ReadManifests() if not self.check_access(message.job_id, None):
                 return [ServeManifests(message)]
             case ManifestContents():
@@ -207,6 +221,10 @@ class StorageMachine:
             *self._persist_changes(),
             *self.manifests.start_operations(),
         ]
+
+    def handle_backup_finished(self, now: float, has_succeeded: bool) -> list[StorageAction]:
+        self._is_backing_up, self._has_backup = False, has_succeeded
+        return [self._publish_report(now)]
 
     def handle_verified(self, now: float, request: ConfirmFragments) -> list[StorageAction]:
         """The report comes first, so that the next attempt reuses no damaged object."""
@@ -449,6 +467,7 @@ class StorageMachine:
                 catalogs=self.manifests.list_complete_catalogs(),
                 is_catching_up=self._is_catching_up,
                 received=acceptor.state.accepted,
+                has_backup=self._has_backup,
             )
         )
 

@@ -27,10 +27,12 @@ from stepmark.quorum.messages import (
 from stepmark.relay.messages import Disconnected, Received
 from stepmark.relay.uplink import Uplink
 from stepmark.storage import control_files
+from stepmark.storage.backups import create_backup
 from stepmark.storage.fragment_server import FragmentServer
 from stepmark.storage.fragment_store import FragmentStore
 from stepmark.storage.machine import (
     ApplyCommit,
+    CreateBackup,
     PersistState,
     Relay,
     ServeManifests,
@@ -181,6 +183,8 @@ class StorageNode:
                     self._uplink.send_reply(sender, action.message)
                 case PersistState():
                     self._tasks.create_task(self._persist_state(action.state))
+                case CreateBackup():
+                    self._tasks.create_task(self._create_backup(action))
                 case VerifyFragments():
                     self._tasks.create_task(self._verify_fragments(action.request, sender))
                 case ApplyCommit():
@@ -206,6 +210,23 @@ class StorageNode:
         error = await asyncio.wrap_future(self._state_writer.submit(self._write_state, state))
         persisted = None if error else state
         self._dispatch_event(partial(self._machine.handle_persisted, state=persisted, error=error))
+
+    async def _create_backup(self, action: CreateBackup) -> None:
+        arguments = (self._data_dir, self._staging_dir, action.version)
+        try:
+            path = await asyncio.wrap_future(self._state_writer.submit(create_backup, *arguments))
+        except OSError as error:
+            path = None
+            self._warnings.log_warning("cannot back up %s: %s", self._data_dir, error)
+        else:
+            logger.warning(
+                "%s is an old image, or the job runs on directories from a copy; its contents "
+                "are kept in %s, which you can delete if the job's history is the right one",
+                self._data_dir,
+                path,
+            )
+        handle = partial(self._machine.handle_backup_finished, has_succeeded=path is not None)
+        self._dispatch_event(handle)
 
     async def _verify_fragments(self, request: ConfirmFragments, sender: Address | None) -> None:
         if await self._server.verifier.verify_fragments(request):

@@ -121,6 +121,27 @@ def test_old_disk_image_catches_up(scenario, tmp_path):
     scenario.stop_and_check(redundancy=1)
 
 
+def test_original_disks_that_join_a_copy_can_be_restored_from_their_backups(scenario, tmp_path):
+    scenario.launch_and_commit(storage_nodes=3)
+    step = scenario.stop_and_check()
+    original_dir = shutil.copytree(scenario.run_dir, tmp_path / "original")
+    scenario.launch_and_commit()
+    scenario.stop_and_check()
+    for name in NAMES[:2]:  # Each replaces a disk of the copy, which has run further.
+        scenario.wipe_storage(name)
+        (original_dir / name).rename(scenario.run_dir / name)
+        scenario.launch_and_commit()
+        scenario.wait_for_redundancy(1)
+        scenario.stop_and_check()
+        (backup_dir,) = (scenario.run_dir / name).glob("backup-*")
+        backup_dir.rename(original_dir / name)
+    shutil.rmtree(scenario.run_dir)
+    original_dir.rename(scenario.run_dir)
+    scenario.launch_and_commit()
+    assert scenario.read_events("running")[-1]["step"] == step
+    scenario.stop_and_check(redundancy=1)
+
+
 def test_two_of_five_disks_and_the_witness_lost_need_accept_bare_majority(scenario):
     scenario.launch_and_commit(failure_timeout=SHORT_TIMEOUT_SECONDS)
     step = scenario.stop_and_check()

@@ -12,7 +12,9 @@ import xxhash
 from stepmark.errors import CorruptionError
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import FragmentId, ObjectKey
+from stepmark.quorum.record import FragmentId, ObjectKey, Version
+from stepmark.storage.backups import create_backup
+from stepmark.storage.control_files import fence_earlier_writers
 from stepmark.storage.fragment_store import (
     BLOCK_BYTES,
     IO_BYTES,
@@ -67,6 +69,21 @@ def test_sizes_around_boundaries_in_new_and_recycled_files(store):
         assert store.list_fragments() == [create_id(attempt)]
         store.delete([create_id(attempt)])
         assert len(list_files(store)) <= 1
+
+
+@pytest.mark.parametrize("has_hard_links", [False, True])
+def test_backup_keeps_a_fragment_whose_file_could_be_recycled(store, monkeypatch, has_hard_links):
+    if not has_hard_links:
+        monkeypatch.setattr(os, "link", raise_media_error)
+    write_fragment(store, 1, IO_BYTES)
+    staging_dir = fence_earlier_writers(store.data_dir)
+    backup_dir = create_backup(store.data_dir, staging_dir, Version(1, 2))
+    store.delete([create_id(1)])
+    write_fragment(store, 2, IO_BYTES)
+    assert create_backup(store.data_dir, staging_dir, Version(1, 2)) == backup_dir
+    backup = FragmentStore(backup_dir)
+    assert backup.list_fragments() == [create_id(1)]
+    assert has_expected_data(backup, 1, IO_BYTES)
 
 
 def test_flipped_bit_and_truncation_are_detected(store):

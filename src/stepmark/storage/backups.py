@@ -1,0 +1,41 @@
+"""Keeps a storage directory's contents before a history that ran on another disk replaces them."""
+
+import os
+import shutil
+from pathlib import Path
+
+from stepmark.files import sync_directory
+from stepmark.quorum.record import Version
+from stepmark.storage.control_files import COMMITTED_FILE, STATE_FILE
+from stepmark.storage.manifest_directory import MANIFEST_DIRECTORY
+
+
+def create_backup(data_dir: Path, staging_dir: Path, version: Version) -> Path:
+    """Return a durable subdirectory of data_dir that is a storage directory as of version.
+
+    It shares its files with data_dir, where none with a second link is modified in place.
+    """
+    backup_dir = data_dir / f"backup-g{version.generation}-s{version.sequence}"
+    if not backup_dir.exists():
+        partial_dir = staging_dir / "backup"
+        shutil.rmtree(partial_dir, ignore_errors=True)
+        partial_dir.mkdir(mode=0o700)
+        for name in (STATE_FILE, COMMITTED_FILE, MANIFEST_DIRECTORY, "fragments"):
+            if (data_dir / name).is_dir():
+                shutil.copytree(data_dir / name, partial_dir / name, copy_function=_link_file)
+                sync_directory(partial_dir / name)
+            elif (data_dir / name).exists():
+                _link_file(str(data_dir / name), str(partial_dir / name))
+        sync_directory(partial_dir)
+        partial_dir.rename(backup_dir)
+    sync_directory(data_dir)
+    return backup_dir
+
+
+def _link_file(source: str, target: str) -> None:
+    """Copy the file on a file system without hard links."""
+    try:
+        os.link(source, target)
+    except OSError:
+        with open(shutil.copy(source, target), "rb") as file:
+            os.fsync(file.fileno())
