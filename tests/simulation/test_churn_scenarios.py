@@ -18,6 +18,7 @@ from tests.simulation.scenario_steps import has_full_redundancy
 
 MACHINE_COUNT = 5
 SMALL_LIMITS = {
+    "quorum.identities.MIN_FORMER_NODE_COUNT": 2,
     "coordinator.appointments.MAX_FORMER_MACHINES": 1,
     "coordinator.operations.DRAIN_EXPIRY_SECONDS": 5.0,
     "coordinator.recovery.failure_recorder.ENTRY_LIMIT_FACTOR": 1,
