@@ -28,13 +28,11 @@ from stepmark.protocol.control import ArchiveStatus
 from stepmark.protocol.packing import is_extra_agent
 from stepmark.protocol.text import describe_disk_errors, format_count, join_names
 from stepmark.reader.archive import ArchiveJob
-from stepmark.reader.history import get_newest_history
 from stepmark.reader.job import Job, UnreachableError
-from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, follow_views, iterate_job_output
+from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, iterate_commits, iterate_job_output
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.run_directory import count_nodes_per_disk
 from stepmark.reader.verify import measure_redundancy, verify_job, verify_manifests
-from stepmark.reader.view import check_rank
 
 JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
 
@@ -129,23 +127,13 @@ def write_output(
     """Write the committed output, in rank order and then step order."""
     if sys.__stdout__ is None:
         raise StepmarkError("standard output is closed")
-    written = history = None
     with keep_readable(job), job.extend_timeouts(SILENCE_TIMEOUT_SECONDS if follow else 0.0):
-        for view in follow_views(job) if follow else [job.get_view()]:
-            view.check_newest()
-            if history:
-                history.check_record(view.record)
-            else:
-                warn_of_lost_variables(view.record.diagnostics.lost_variables)
-            rank_count = view.count_output_ranks()
-            if rank is not None and rank_count:
-                check_rank(rank, rank_count)
-            ranks = range(rank_count) if rank is None else (rank,)
-            chunks = iterate_job_output(job, view.record, ranks, written, accept_lost_output)
+        for index, (record, ranks, written) in enumerate(iterate_commits(job, rank, follow)):
+            if not index:
+                warn_of_lost_variables(record.diagnostics.lost_variables)
+            chunks = iterate_job_output(job, record, ranks, written, accept_lost_output)
             sys.stdout.buffer.writelines(chunks)
             sys.stdout.buffer.flush()
-            written = view.record.get_newest_checkpoint()
-            history = get_newest_history(view.record)
 
 
 def _warn_of_unproven_step(job: Job) -> None:

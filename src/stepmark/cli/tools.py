@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import threading
+from collections.abc import Callable
 from contextlib import ExitStack, closing
 from enum import StrEnum
 from importlib.util import find_spec
@@ -30,10 +31,9 @@ from stepmark.cli.options import (
     use_options,
 )
 from stepmark.cli.run import TARGET_HELP, Arguments
-from stepmark.errors import UsageError, redact_credentials
+from stepmark.errors import StepmarkError, UsageError, redact_credentials
 from stepmark.files import write_private_file
 from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
-from stepmark.protocol.control import JobStatus
 from stepmark.protocol.text import join_names
 from stepmark.protocol.timeline_builder import build_timeline, load_timeline
 from stepmark.quorum.record import ControlRecord
@@ -153,38 +153,6 @@ def _print_copy(description: str, destination: str) -> None:
     print(escape_controls(f"{description} to {redact_credentials(destination)}"))
 
 
-@use_options(job=open_job_or_archive)
-def serve_metrics(
-    job: Job,
-    run_dir: Path | None,
-    port: Annotated[
-        int | None, Option(min=0, max=65535, help="Serve on this port. Default: print once.")
-    ] = None,
-    bind: Annotated[str, Option(help="The interface to listen on.")] = "127.0.0.1",
-) -> None:
-    """Print the job's Prometheus metrics, or serve them over HTTP until interrupted."""
-    from prometheus_client import generate_latest, start_http_server
-
-    from stepmark.monitoring.metrics import create_registry
-
-    def get_status() -> JobStatus:
-        if run_dir is None:
-            return job.get_status()
-        with closing(Job.open_directory(run_dir)) as current:  # Each launch has new ports.
-            return current.get_status()
-
-    if port is None:
-        status = job.get_status()
-        sys.stdout.buffer.write(generate_latest(create_registry(lambda: status)))
-        return
-    try:
-        server, thread = start_http_server(port, bind, create_registry(get_status))
-    except OSError as error:
-        raise UsageError(f"cannot listen on {bind}:{port}: {error}") from error
-    print(f"serving metrics at http://{bind}:{server.server_port}/metrics", flush=True)
-    thread.join()
-
-
 @use_options(credentials=create_credentials)
 def write_report(
     credentials: Credentials | None,
@@ -205,14 +173,34 @@ def write_report(
     if source := join or archive:
         if paths:
             raise UsageError("--events excludes --join and --archive")
-        view = connect_job_or_archive(credentials, run_dir, join, archive).get_view()
-        page = _render_record(view.record, source, view.live_timeline)
-    elif run_dir and not paths and (record := _find_machine_record(run_dir)):
-        page = _render_record(record, run_dir.resolve().name)
+        job = connect_job_or_archive(credentials, run_dir, join, archive)
+        view = job.get_view()
+        page = _render_record(view.record, source, _render_values(lambda: job), view.live_timeline)
     else:
-        page = _render_event_logs(paths, run_dir)
+        record = _find_machine_record(run_dir) if run_dir and not paths else None
+        values = _render_values(lambda: Job.open_directory(run_dir)) if run_dir else {}
+        if run_dir and record:
+            page = _render_record(record, run_dir.resolve().name, values)
+        else:
+            page = _render_event_logs(paths, run_dir, values)
     write_private_file(output, page.encode(errors="replace"))
     print(escape_controls(f"wrote {output}"))
+
+
+def _render_values(open_job: Callable[[], Job]) -> dict[str, str]:
+    """Return the sections with the job's own values. The others need no readable job."""
+    from stepmark.monitoring.metric_charts import MAX_READ_BYTES, render_metrics
+    from stepmark.reader.metrics import iterate_job_metrics, select_first_ranks
+
+    try:
+        with closing(open_job()) as job, keep_readable(job):
+            record = job.get_view().record
+            ranks, has_more = select_first_ranks(record, MAX_READ_BYTES)
+            charts = render_metrics(iterate_job_metrics(job, record, ranks), ranks, has_more)
+    except (StepmarkError, OSError) as error:
+        print(escape_controls(f"warning: the report has no metrics: {error}"), file=sys.stderr)
+        return {}
+    return {"Metrics": charts} if charts else {}
 
 
 def _find_machine_record(run_dir: Path) -> ControlRecord | None:
@@ -221,7 +209,9 @@ def _find_machine_record(run_dir: Path) -> ControlRecord | None:
     return record if record and load_timeline(record.diagnostics.timeline).launch_count else None
 
 
-def _render_record(record: ControlRecord, name: str, live_timeline: bytes = b"") -> str:
+def _render_record(
+    record: ControlRecord, name: str, values: dict[str, str], live_timeline: bytes = b""
+) -> str:
     from stepmark.monitoring.report import render_report
 
     timeline = load_timeline(live_timeline or record.diagnostics.timeline)
@@ -229,10 +219,12 @@ def _render_record(record: ControlRecord, name: str, live_timeline: bytes = b"")
         raise UsageError(f"the job at {name} has no stored history yet; use --events")
     if record.outcome:
         timeline.message = record.outcome.message
-    return render_report(timeline, name, 0, record.diagnostics.failure_log.list_dead_machines())
+    return render_report(
+        timeline, name, 0, record.diagnostics.failure_log.list_dead_machines(), values
+    )
 
 
-def _render_event_logs(paths: list[Path], run_dir: Path | None) -> str:
+def _render_event_logs(paths: list[Path], run_dir: Path | None, values: dict[str, str]) -> str:
     from stepmark.monitoring.events import read_events
     from stepmark.monitoring.report import render_report
 
@@ -245,7 +237,9 @@ def _render_event_logs(paths: list[Path], run_dir: Path | None) -> str:
     timeline = build_timeline(entries)
     if not timeline.launch_count:
         raise UsageError(f"no event in {join_names(paths)} shows a job that has started")
-    return render_report(timeline, (run_dir or paths[0]).resolve().name, invalid_line_count)
+    return render_report(
+        timeline, (run_dir or paths[0]).resolve().name, invalid_line_count, (), values
+    )
 
 
 def check_job(

@@ -8,6 +8,7 @@ import xxhash
 from stepmark.divergence.traces import TraceEntry, iterate_trace
 from stepmark.protocol.text import join_names
 from stepmark.reader.job import Job
+from stepmark.reader.output import iterate_job_output
 
 EXCERPT_BYTES = 40
 _COMPARED_BYTES = 1 << 20
@@ -43,12 +44,9 @@ def find_result_difference(expected_dir: Path, actual_dir: Path, is_stopped: boo
         is_complete = first.step == second.step
         if not is_complete and not is_stopped:
             return f"first difference: the runs end after {first.step} and {second.step} steps"
-        for rank, parts in enumerate(zip(first.parts, second.parts, strict=True)):
-            sizes = [part.output_size for part in parts]
-            if difference := _compare_output(expected, actual, rank, min(sizes)):
+        for rank in range(len(first.parts)):
+            if difference := _compare_output(expected, actual, rank, is_complete):
                 return difference
-            if is_complete and sizes[0] != sizes[1]:
-                return f"first difference: rank {rank} emits {sizes[0]} and {sizes[1]} bytes"
     return None
 
 
@@ -60,9 +58,10 @@ def find_output_size_difference(
         sizes = {entry.step: entry.output_size for entry in iterate_trace(expected_dir, rank)}
         for entry in iterate_trace(actual_dir, rank):
             if (size := sizes.get(entry.step, entry.output_size)) != entry.output_size:
+                earlier_size = sum(value for step, value in sizes.items() if step < entry.step)
                 return (
-                    f"first difference: after step {entry.step}, rank {rank} has emitted {size} "
-                    f"and {entry.output_size} bytes"
+                    f"first difference: after step {entry.step}, rank {rank} has emitted "
+                    f"{earlier_size + size} and {earlier_size + entry.output_size} bytes"
                 )
     return None
 
@@ -88,12 +87,15 @@ def _list_differing_keys(expected: TraceEntry, actual: TraceEntry) -> list[str]:
     return keys or [key for key, other in zip(first, second, strict=True) if key != other]
 
 
-def _compare_output(expected: Job, actual: Job, rank: int, size: int) -> str | None:
-    streams = [job.iterate_output(rank, size) for job in (expected, actual)]
-    first = second = memoryview(b"")
+def _compare_output(expected: Job, actual: Job, rank: int, is_complete: bool) -> str | None:
+    """Logged metrics are left out, because they may be clock readings."""
+    streams = [iterate_job_output(job, job.get_view().record, [rank]) for job in (expected, actual)]
+    first = second = end = memoryview(b"")
     offset = line_count = 0
-    while offset < size:
-        first, second = first or next(streams[0]), second or next(streams[1])
+    while True:
+        first, second = first or next(streams[0], end), second or next(streams[1], end)
+        if not (first and second):
+            break
         length = min(len(first), len(second), _COMPARED_BYTES)
         chunks = bytes(first[:length]), bytes(second[:length])
         if chunks[0] != chunks[1]:
@@ -107,4 +109,9 @@ def _compare_output(expected: Job, actual: Job, rank: int, size: int) -> str | N
             )
         offset, line_count = offset + length, line_count + chunks[0].count(b"\n")
         first, second = first[length:], second[length:]
-    return None
+    if not is_complete or not (first or second):
+        return None
+    sizes = [
+        offset + len(a) + sum(map(len, b)) for a, b in zip((first, second), streams, strict=True)
+    ]
+    return f"first difference: rank {rank} emits {sizes[0]} and {sizes[1]} bytes"

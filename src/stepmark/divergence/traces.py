@@ -13,6 +13,7 @@ class TraceEntry(msgspec.Struct):
     step: int
     digests: msgspec.Raw
     output_size: int = 0
+    """The bytes that this step has emitted."""
 
     def decode_digests(self) -> dict[str, int]:
         return msgspec.json.decode(self.digests, type=dict[str, int])

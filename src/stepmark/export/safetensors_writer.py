@@ -13,6 +13,7 @@ from stepmark.export.destination import open_destination
 from stepmark.export.earlier_files import MANIFEST_NAME, list_earlier_files
 from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.layout import split_part
+from stepmark.protocol.metric_records import iterate_emitted
 from stepmark.quorum.record import LostVariable, OutputSegment
 
 
@@ -90,19 +91,29 @@ class _RankExporter:
     def copy_output(self, rank: int) -> ExportedFile | None:
         name, hasher = f"rank-{rank:05d}.output", xxhash.xxh3_64()
         lost_ranges: list[tuple[int, int]] = []
+        sizes: list[int] = []
 
         def iterate_chunks() -> Iterator[memoryview]:
             hasher.reset()  # A retry starts over.
             lost_ranges.clear()
+            sizes.clear()
+            offset = 0
             for chunk in self.reader.iterate_output(rank):
                 if isinstance(chunk, OutputSegment):
-                    lost_ranges.append((chunk.offset, chunk.offset + chunk.size))
-                else:
-                    hasher.update(chunk)
-                    yield chunk
+                    offset += chunk.size
+                    lost_ranges.append((chunk.offset, offset))
+                    continue
+                pieces = list(iterate_emitted(chunk, offset))
+                emitted = pieces[0] if len(pieces) == 1 else memoryview(b"".join(pieces))
+                offset += len(chunk)
+                hasher.update(emitted)
+                sizes.append(len(emitted))
+                yield emitted
 
-        if not (size := self.reader.checkpoint.output_sizes[rank]):
+        if not self.reader.checkpoint.output_sizes[rank]:
             return None
         self.directory.write_chunks(name, iterate_chunks)
-        size -= sum(end - start for start, end in lost_ranges)
-        return ExportedFile(name, size, hasher.hexdigest(), tuple(lost_ranges))
+        if not (sum(sizes) or lost_ranges):  # The rank has only logged metrics.
+            self.directory.delete(name)
+            return None
+        return ExportedFile(name, sum(sizes), hasher.hexdigest(), tuple(lost_ranges))

@@ -32,13 +32,19 @@ _LOSS_COLUMNS = ("Detection", "Recovery", "Repeated steps", "Lost")
 
 
 def render_report(
-    timeline: Timeline, name: str, invalid_line_count: int = 0, dead_machines: Collection[str] = ()
+    timeline: Timeline,
+    name: str,
+    invalid_line_count: int = 0,
+    dead_machines: Collection[str] = (),
+    value_sections: dict[str, str] | None = None,
 ) -> str:
+    """`value_sections` has the HTML about the job's own values, by title."""
     workers = format_count(timeline.workers, "worker")
     note = f"Started {_format_time(timeline.start_unix_time)} UTC with {workers}."
     if invalid_line_count:
         note += f" Torn or invalid lines ignored: {invalid_line_count}."
     sections = {
+        **(value_sections or {}),
         "Timeline": draw_timeline(timeline)
         + "<p>No steps ran in the shaded periods. Downtime between launches is left out.</p>",
         "Lost time by cause": _render_losses(timeline) + _render_setup(timeline),

@@ -6,16 +6,16 @@ from collections import deque
 from collections.abc import Callable, Collection, Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
-from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import FINAL_STATES
+from stepmark.protocol.metric_records import iterate_emitted
 from stepmark.quorum.record import Checkpoint, ControlRecord, OutputSegment, create_gap
 from stepmark.reader.history import History, get_newest_history
 from stepmark.reader.job import Job
-from stepmark.reader.view import CommittedView, OutputCorruptionError
+from stepmark.reader.view import CommittedView, OutputCorruptionError, check_rank
 
 POLL_SECONDS = 0.5
 SILENCE_TIMEOUT_SECONDS = 600.0
@@ -25,6 +25,7 @@ MAX_PENDING_BYTES = 64 << 20
 """The read-ahead. One segment is read whatever its size."""
 OutputChunk = memoryview | OutputSegment
 """Bytes of a rank's output, or a gap in it."""
+_LocatedChunk = tuple[int, int, OutputChunk]
 
 
 class _Range(NamedTuple):
@@ -45,6 +46,23 @@ def follow_views(job: Job) -> Iterator[CommittedView]:
             yield view
         time.sleep(POLL_SECONDS)
     yield job.get_view(refresh=True)
+
+
+def iterate_commits(
+    job: Job, rank: int | None, follow: bool
+) -> Iterator[tuple[ControlRecord, Collection[int], Checkpoint | None]]:
+    """Yield the record, the selected ranks, and the newest checkpoint of the previous record."""
+    previous: ControlRecord | None = None
+    for view in follow_views(job) if follow else [job.get_view()]:
+        view.check_newest()
+        if previous:
+            get_newest_history(previous).check_record(view.record)
+        rank_count = view.count_output_ranks()
+        if rank is not None and rank_count:
+            check_rank(rank, rank_count)
+        ranks = range(rank_count) if rank is None else (rank,)
+        yield view.record, ranks, previous.get_newest_checkpoint() if previous else None
+        previous = view.record
 
 
 def iterate_rank_output(
@@ -78,24 +96,42 @@ def iterate_job_output(
     accepts_loss: bool = False,
 ) -> Iterator[memoryview]:
     """Yield the output of ranks between `after` and record's newest checkpoint, in rank order."""
-    ranges = _list_ranges(record, ranks, after)
-    read_range = partial(iterate_rank_output, job, get_newest_history(record), accepts_loss)
+    with closing(iterate_job_streams(job, record, ranks, after, accepts_loss)) as streams:
+        for _, offset, data in streams:
+            yield from iterate_emitted(data, offset)
+
+
+def iterate_job_streams(
+    job: Job,
+    record: ControlRecord,
+    ranks: Collection[int],
+    after: Checkpoint | None,
+    accepts_loss: bool,
+) -> Generator[tuple[int, int, memoryview]]:
+    """Yield the rank, the offset and the stored bytes, which include the records of metrics."""
+    ranges, history = _list_ranges(record, ranks, after), get_newest_history(record)
+
+    def read_range(rank: int, start: int, end: int) -> Iterator[_LocatedChunk]:
+        for chunk in iterate_rank_output(job, history, accepts_loss, rank, start, end):
+            yield rank, start, chunk
+            start += chunk.size if isinstance(chunk, OutputSegment) else len(chunk)
+
     if job.local_dir is None:
         chunks = _read_concurrently(read_range, deque(ranges))
     else:  # Local files have no round trips to overlap, and threads would only contend for the GIL.
         chunks = (chunk for output_range in ranges for chunk in read_range(*output_range))
     with closing(chunks):
-        for chunk in chunks:
+        for rank, offset, chunk in chunks:
             if isinstance(chunk, OutputSegment):
                 warn_of_gap(chunk)
             else:
-                yield chunk
+                yield rank, offset, chunk
 
 
 def _read_concurrently(
-    read_range: Callable[[int, int, int], Iterator[OutputChunk]], waiting: deque[_Range]
-) -> Generator[OutputChunk]:
-    pending: deque[tuple[_Range, Iterator[OutputChunk], Future[OutputChunk]]] = deque()
+    read_range: Callable[[int, int, int], Iterator[_LocatedChunk]], waiting: deque[_Range]
+) -> Generator[_LocatedChunk]:
+    pending: deque[tuple[_Range, Iterator[_LocatedChunk], Future[_LocatedChunk]]] = deque()
     pending_bytes = 0
     executor = ThreadPoolExecutor(READ_THREAD_COUNT, "stepmark-output")
     try:

@@ -1,6 +1,7 @@
-"""A rank's uncommitted output."""
+"""A rank's uncommitted output and metrics."""
 
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
+from stepmark.protocol.metric_records import MetricRecord, encode_record
 
 
 class OutputBuffer:
@@ -13,6 +14,19 @@ class OutputBuffer:
         self.data = bytearray(tail)
         self.offset = committed_size - len(tail)
         self.committed_size = committed_size
+        self._emitted_size = 0
+
+    def append_bytes(self, data: bytes) -> None:
+        self.data += data
+        self._emitted_size += len(data)
+
+    def append_metrics(self, record: MetricRecord) -> None:
+        self.data += encode_record(record, self.get_size())
+
+    def pop_emitted_size(self) -> int:
+        """Return the size of the calls of append_bytes since the last call of this method."""
+        size, self._emitted_size = self._emitted_size, 0
+        return size
 
     def get_size(self) -> int:
         return self.offset + len(self.data)

@@ -305,7 +305,7 @@ class StepLoop(Generic[BatchT]):
         entry = {
             "generation": session.generation,
             "step": session.step,
-            "output_size": session.machine.output.get_size(),
+            "output_size": session.machine.output.pop_emitted_size(),
             "digests": self._state.compute_digests(
                 session.config.copy_threads, self._unverified_keys
             ),

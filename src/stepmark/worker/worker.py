@@ -1,7 +1,8 @@
 """The object that the user's function receives."""
 
+import time
 from collections import ChainMap
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cached_property
 from typing import Any, TypeVar, cast, overload
@@ -12,6 +13,7 @@ from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.nested import ROOT_PATH, list_nodes, replace_leaves
+from stepmark.protocol.metric_records import MetricRecord
 from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
 from stepmark.state.resharding.request import ReshardFunctions
@@ -20,6 +22,7 @@ from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import find_calling_module
 from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
+from stepmark.worker.metric_values import convert_metrics
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.resharding import ReshardingRules
 from stepmark.worker.session import Session
@@ -166,8 +169,19 @@ class Worker:
         if not isinstance(data, bytes | bytearray | memoryview):
             raise UsageError(f"emit takes bytes, got {type(data).__name__}")
         data = bytes(data)
-        self._session.machine.output.data += data
+        self._session.machine.output.append_bytes(data)
         self._session.hashers.add_output(data)
+
+    def log(self, values: Mapping[str, Any]) -> None:
+        """Record named numbers for this rank and step. They are committed with it, exactly once.
+
+        A value is a number, or an array or tensor of one element. The replay check does not compare
+        it, so it may be a clock reading. `stepmark metrics --format` reads the values.
+        """
+        self._check_in_step("log")
+        session = self._session
+        if numbers := convert_metrics(values):
+            session.machine.output.append_metrics(MetricRecord(session.step, time.time(), numbers))
 
     def request_checkpoint(self) -> None:
         """Ask for a checkpoint, from any one rank. It does not block.

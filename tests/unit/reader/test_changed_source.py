@@ -86,7 +86,7 @@ def test_follow_ends_at_another_history_that_is_past_its_step(
         yield job.get_view(refresh=True)
 
     write_archive(tmp_path, [b"a1", b"a2"])
-    monkeypatch.setattr("stepmark.cli.inspect.follow_views", follow_views)
+    monkeypatch.setattr("stepmark.reader.output.follow_views", follow_views)
     with pytest.raises(StepmarkError, match=message):
         read_command_output("output", "--archive", tmp_path, "--follow")
 
