@@ -211,8 +211,8 @@ BUGS = {
     ),
     "corrupt_local_set_committed": PlantedBug(
         "agent/transfers.py",
-        "transfer).seal != action.seal",
-        "transfer).seal is None",
+        "transfer).seal == action.seal",
+        "transfer).seal is not None",
         "unattended",
         create_directed_scenario(["pin"] * 4, "corrupt_snapshot_buffers", options=LOCAL_SNAPSHOTS),
     ),

@@ -7,8 +7,10 @@ from stepmark.agent.actions import (
     CancelTransfer,
     KillWorker,
     StartArchiveTask,
+    StartRelease,
     StartRestore,
     StartRewrite,
+    StartSave,
     StartSeal,
     StartUnitListing,
     StartUpload,
@@ -21,6 +23,7 @@ from stepmark.protocol.launch import extract_options
 from stepmark.protocol.prestart import SetupComplete
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective
 from tests.simulation.archive_model import run_archive_task
+from tests.simulation.disk_snapshot_model import get_snapshot_files
 from tests.simulation.network import Node
 from tests.simulation.transfer_model import Transfers
 from tests.simulation.worker_model import LOADED, WorkerProcess
@@ -31,7 +34,7 @@ class AgentNode(Node):
         super().__init__(cluster, host, "agent")
         config = cluster.config
         if host.buffer_index is None:
-            count = config.snapshot_buffers if config.uses_local_snapshots else 2
+            count = max(2, config.snapshot_buffers) if config.uses_local_snapshots else 2
             host.buffers = [(b"", b"")] * count
         index = host.buffer_index or BufferIndex(contents=(BufferContent(),) * len(host.buffers))
         self.machine = AgentMachine(
@@ -44,6 +47,8 @@ class AgentNode(Node):
         )
         self.buffers = host.buffers
         """Each holds a part and the output that is sealed with it."""
+        self.files = get_snapshot_files(host)
+        self.files.update_machine(self)
         self.transfers = Transfers(self)
         self.worker = WorkerProcess(self)
         self.standby = None
@@ -107,6 +112,7 @@ class AgentNode(Node):
         progress = self.worker.read_progress()
         self.machine.standby_is_ready |= progress.activity == "stepping" and progress.step % 4 == 3
         self._prestart_standby()
+        self.files.update_machine(self)
         self._execute_actions(self.machine.handle_tick(self.read_clock(), progress))
         if self.worker.waiting_for >= 0:  # A partition may have ended, or a peer died.
             self.worker.call_later(0.0, self.worker.wake)
@@ -153,6 +159,9 @@ class AgentNode(Node):
                     self._start_task(
                         "upload", transfers.upload_part(action), machine.handle_upload_done
                     )
+                case StartSave() | StartRelease():
+                    work = self.files.evict_buffer(self, action)
+                    self._start_task("eviction", work, machine.handle_eviction_done)
                 case StartRewrite():
                     self._start_task(
                         "rewrite", transfers.rewrite_object(action), machine.handle_rewrite_done
@@ -161,7 +170,7 @@ class AgentNode(Node):
                     work = run_archive_task(self, action.task)
                     self._start_task("archive", work, machine.handle_archive_done)
                 case StartRestore():
-                    if action.download:
+                    if action.download and action.disk_index is None:
                         self._log_event("download", rank=action.restore.rank)
                     if action.download and machine.directive.is_last:
                         self._log_event("early_download", rank=action.restore.rank)

@@ -1,6 +1,7 @@
 """A model of stepmark.agent.transfers. Each generator yields the seconds that its I/O takes."""
 
 from collections.abc import Iterable, Iterator
+from functools import partial
 from itertools import chain
 
 from stepmark.agent.actions import (
@@ -53,6 +54,7 @@ class Transfers:
 
     def list_unit_ids(self, action: StartUnitListing) -> Iterator[float]:
         yield self._draw_seconds(0.002)
+        yield from self._load_snapshot(action)
         if not self._matches_seal(action):
             return Upload(action.snapshot, error=CHANGED_BUFFER_ERROR)
         unit_ids = sharing_model.encode_unit_ids(self._agent.buffers[action.buffer_index][0])
@@ -60,6 +62,7 @@ class Transfers:
 
     def upload_part(self, action: StartUpload) -> Iterator[float]:
         buffers = self._agent.buffers
+        yield from self._load_snapshot(action)
         content = buffers[action.buffer_index]
         try:
             sent = yield from self._read_buffer(action)
@@ -72,12 +75,20 @@ class Transfers:
 
     def restore_part(self, action: StartRestore) -> Iterator[float]:
         part, buffers = action.restore.part, self._agent.buffers
+
+        def is_intact() -> bool:
+            return compute_digest(buffers[action.buffer_index][0]) == part.digest
+
         if not action.download:
             yield self._draw_seconds(0.02)
-            return compute_digest(buffers[action.buffer_index][0]) == part.digest, None
+            return is_intact(), None
+        if action.disk_index is not None and (
+            yield from self._agent.files.load_buffer(self._agent, action, is_intact)
+        ):
+            return True, None
         while "restore" not in self.cancelled:
             buffers[action.buffer_index] = (b"partly downloaded", b"")
-            buffers[1 - action.buffer_index] = (b"parity fragments", b"")
+            buffers[action.workspace_index] = (b"parity fragments", b"")
             try:
                 data, base = yield from self.download_part(part, action.restore.contents)
             except ObjectLost as error:
@@ -122,6 +133,11 @@ class Transfers:
         for source, size in zip(work.sources, work.sizes, strict=True):
             data += (yield from self._download_object(source))[:size]
         return data
+
+    def _load_snapshot(self, action: StartUnitListing | StartUpload) -> Iterator[float]:
+        is_intact = partial(self._matches_seal, action)
+        if action.disk_index is not None and not is_intact():
+            yield from self._agent.files.load_buffer(self._agent, action, is_intact)
 
     def _read_buffer(self, action: StartUpload) -> Iterator[float]:
         """Return the copy that is sent. It is made some time after the upload has started."""

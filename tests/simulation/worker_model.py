@@ -345,7 +345,11 @@ class Session:
             part = job.append_units(part, self._rank, action.step)
         buffer_index = self.worker.directive.free_buffer_index
         checker = self._cluster.checker
-        checker.observe_snapshot(self._generation, self._rank, buffer_index, action.step)
+        # A machine that is short of memory overwrites its only buffer. Its disk may have no copy.
+        key = (
+            (buffer_index, action.step) if self.worker.agent.files.has_been_short else buffer_index
+        )
+        checker.observe_snapshot(self._generation, self._rank, key, action.step)
         self.worker.agent.buffers[buffer_index] = (part, bytes(output.data))
         self._reference_states = []
         snapshot = Snapshot(

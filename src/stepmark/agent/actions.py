@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal
 
-from stepmark.agent.buffer_content import BufferIndex
+from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import (
     ArchiveTask,
@@ -35,6 +35,7 @@ class StartUnitListing:
     buffer_index: int
     stride: int
     includes_pages: bool = True
+    disk_index: int | None = None
 
 
 @dataclass(frozen=True)
@@ -53,18 +54,42 @@ class StartUpload:
     sharing: SharingPlan | None = None
     output_placement: Placement | None = None
     """Replaces placement for the output, which outlasts the speeds that placement may follow."""
+    disk_index: int | None = None
+    """The file from which to fill the buffer first, unless it matches seal."""
 
 
 @dataclass(frozen=True)
 class StartRestore:
     """Verify the buffer, after filling it if `download`. Answered by handle_restore_done.
 
-    A download fills buffer 0 or 1, and may overwrite the other too.
+    A download may also overwrite the buffer at workspace_index. It first tries the file at
+    disk_index.
     """
 
     restore: Restore
     buffer_index: int
     download: bool
+    disk_index: int | None = None
+
+    @property
+    def workspace_index(self) -> int:
+        return 0 if self.buffer_index else 1
+
+
+@dataclass(frozen=True)
+class StartSave:
+    """Copy the buffer to a file. Answered by handle_eviction_done, soon even if the disk hangs."""
+
+    buffer_index: int
+    disk_index: int
+    content: BufferContent
+
+
+@dataclass(frozen=True)
+class StartRelease:
+    """Free the buffer's memory, which leaves zeros. Answered by handle_eviction_done."""
+
+    buffer_index: int
 
 
 @dataclass(frozen=True)
@@ -85,7 +110,7 @@ class StartArchiveTask:
 
 @dataclass(frozen=True)
 class CancelTransfer:
-    task: Literal["upload", "restore", "rewrite", "archive"]
+    task: Literal["upload", "restore", "rewrite", "archive", "eviction"]
 
 
 @dataclass(frozen=True)
@@ -101,6 +126,8 @@ AgentAction = (
     | StartUnitListing
     | StartUpload
     | StartRestore
+    | StartSave
+    | StartRelease
     | StartRewrite
     | StartArchiveTask
     | CancelTransfer

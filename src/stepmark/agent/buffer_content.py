@@ -3,15 +3,25 @@
 from msgspec import Struct
 
 from stepmark.protocol.agent import LocalSnapshot, Seal, Snapshot
+from stepmark.protocol.config import DISK_FILE_COUNT
 
 
 class BufferContent(Struct, frozen=True):
-    """A restored part has only a seal, and a buffer that may be overwritten has nothing."""
+    """A restored part has only a seal and restored_size."""
 
     rank: int = 0
     snapshot: Snapshot | None = None
     seal: Seal | None = None
     reference: bytes = b""
+    restored_size: int = 0
+
+    @property
+    def part_digest(self) -> bytes | None:
+        return self.seal.part_digest if self.seal else None
+
+    @property
+    def size(self) -> int:
+        return self.snapshot.buffer_size if self.snapshot else self.restored_size
 
     def describe_snapshot(self) -> LocalSnapshot | None:
         """Return None unless it has everything that a manifest needs."""
@@ -33,3 +43,6 @@ class BufferIndex(Struct, frozen=True):
     job_id: int = 0
     rank: int | None = None
     contents: tuple[BufferContent, ...] = (BufferContent(),) * 2
+    disk_contents: tuple[BufferContent, ...] = (BufferContent(),) * DISK_FILE_COUNT
+    is_bounded: bool = False
+    resident_index: int = 1

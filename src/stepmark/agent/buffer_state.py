@@ -8,6 +8,13 @@ Invariants:
   that has been withdrawn.
 - A part is checked against the manifest's digest before the worker may restore from it, and an
   earlier generation's snapshot against its seal before it is uploaded.
+
+When memory is bounded, only the resident buffer is offered, and the others are released:
+- The newest snapshot and the last committed part are copied to the disk first, unless the ranks
+  wait or the disk fails.
+- The offered buffer keeps its content until the next snapshot is reported. It may be torn, so it is
+  checked only after its writer has exited.
+- No buffer is released while the worker may still restore from it.
 """
 
 from msgspec.structs import replace
@@ -15,12 +22,15 @@ from msgspec.structs import replace
 from stepmark.agent.actions import (
     AgentAction,
     CancelTransfer,
+    StartRelease,
     StartRestore,
+    StartSave,
     StartSeal,
     StartUnitListing,
     StartUpload,
 )
-from stepmark.agent.buffer_content import BufferContent
+from stepmark.agent.buffer_content import BufferContent, BufferIndex
+from stepmark.agent.buffer_copies import DiskCopies
 from stepmark.protocol.agent import (
     AgentDirective,
     Assignment,
@@ -35,8 +45,15 @@ from stepmark.protocol.worker import RestoredPart
 
 
 class BufferState:
-    def __init__(self, contents: list[BufferContent]) -> None:
-        self.contents = contents
+    def __init__(self, index: BufferIndex) -> None:
+        self.contents = list(index.contents)
+        self.copies = DiskCopies(index.disk_contents)
+        self.is_bounded = index.is_bounded
+        self.resident_index = index.resident_index
+        """Of the buffer that was last offered or restored."""
+        self.allocated_indexes: set[int] = set()
+        """The I/O layer sets those of the buffers that take memory."""
+        self._running_eviction: StartSave | StartRelease | None = None
         self.free_index = 1
         self.restored: RestoredPart | None = None
         self.running_upload: StartUnitListing | StartUpload | None = None
@@ -52,16 +69,18 @@ class BufferState:
 
     def enter_generation(self) -> None:
         self.restored = self._damaged = None
+        self.copies.abandoned_digests.clear()
+
+    def create_index(self, job_id: int, rank: int | None) -> BufferIndex:
+        contents = (tuple(self.contents), tuple(self.copies.contents))
+        return BufferIndex(job_id, rank, *contents, self.is_bounded, self.resident_index)
 
     def list_part_digests(self) -> tuple[bytes, ...]:
         restoring = [self.running_restore.restore.part.digest] if self.running_restore else []
-        return (
-            *(content.seal.part_digest for content in self.contents if content.seal),
-            *restoring,
-        )
+        return (*(c.seal.part_digest for c in self._list_contents() if c.seal), *restoring)
 
     def list_local_snapshots(self) -> tuple[LocalSnapshot, ...]:
-        return tuple(filter(None, (content.describe_snapshot() for content in self.contents)))
+        return tuple(filter(None, (c.describe_snapshot() for c in self._list_contents())))
 
     def get_upload(self, permit: Permit | None) -> tuple[Upload | None, bytes]:
         """Return the snapshot of permit with its result, and its reference digests."""
@@ -75,18 +94,17 @@ class BufferState:
 
     def offer_free_buffer(self, directive: AgentDirective) -> Permit | None:
         """Return the permit if the worker may write a snapshot to the buffer at free_index."""
-        assignment, permit = directive.assignment, directive.next_permit or directive.permit
-        if assignment is None or (assignment.needs_part and self.restored is None):
-            return None
-        if permit is None or self._find_index(permit.attempt) is not None:
+        if (permit := self._get_unused_permit(directive)) is None:
             return None
         if self._running_seal or self.running_restore or self._has_obsolete_upload(directive):
             return None
         if not self._is_offered:
             if (index := self._choose_free_index()) is None:
                 return None
-            self.free_index, self._is_offered = index, True
-        self.contents[self.free_index] = BufferContent()
+            self.free_index = self.resident_index = index
+            self._is_offered = True
+        if not self.is_bounded:
+            self.contents[self.free_index] = BufferContent()
         return permit
 
     def start_seal(self, assignment: Assignment, snapshot: Snapshot) -> StartSeal:
@@ -112,11 +130,16 @@ class BufferState:
         started, self.running_restore = self.running_restore, None
         assert started
         part, index = started.restore.part, started.buffer_index
-        self.contents[index] = BufferContent(seal=Seal(part.digest) if verified else None)
+        self.contents[index] = (
+            BufferContent(seal=Seal(part.digest), restored_size=part.size)
+            if verified
+            else BufferContent()
+        )
         if directive.restore is None or not directive.restore.has_same_objects(started.restore):
             return False
         if verified:
-            self._newest_index = self._committed_index = index
+            self._newest_index = self._committed_index = self.resident_index = index
+            self.copies.newest_digest = self.copies.committed_digest = part.digest
             self._is_offered = False
             self.restored = RestoredPart(index, part.size)
             self._restored_digest = part.digest
@@ -140,12 +163,18 @@ class BufferState:
             return []
         if upload.snapshot.local and (permit.local or not permit.due):  # Its permit may be late.
             return []
-        sharing = directive.sharing
+        sharing, local = directive.sharing, directive.local_snapshot
+        disk_index = self.copies.find_snapshot(local) if local else None
         if upload.seal.sample and (sharing is None or sharing.contents is None):
             if sharing is None or upload.unit_ids:
                 return []
             self.running_upload = StartUnitListing(
-                upload.snapshot, upload.seal, index, sharing.stride, sharing.includes_pages
+                upload.snapshot,
+                upload.seal,
+                index,
+                sharing.stride,
+                sharing.includes_pages,
+                disk_index,
             )
             return [self.running_upload]
         self._uploads[index] = replace(upload, unit_ids=b"")
@@ -160,6 +189,7 @@ class BufferState:
             directive.delta_base,
             sharing,
             directive.placement,
+            disk_index,
         )
         return [self.running_upload]
 
@@ -177,14 +207,71 @@ class BufferState:
             return [] if is_current else [CancelTransfer("restore")]
         if restore is None or self.restored or (restore, directive.assignment) == self._damaged:
             return []
-        digests = [content.seal and content.seal.part_digest for content in self.contents]
+        digests = [content.part_digest for content in self.contents]
         if restore.part.digest in digests:
             index = digests.index(restore.part.digest)
-            self.running_restore = StartRestore(restore, index, download=False)
+            if has_no_writer or not (self._is_offered and index == self.free_index):
+                self.running_restore = StartRestore(restore, index, download=False)
+        elif self._running_eviction:
+            return [CancelTransfer("eviction")]
         elif has_no_writer and not (self.running_upload or self._running_seal):
             self.contents = [BufferContent()] * len(self.contents)
-            self.running_restore = StartRestore(restore, 1, download=True)
+            index = self.resident_index = self.resident_index if self.is_bounded else 1
+            disk_index = self.copies.find_part(restore.part.digest)
+            self.running_restore = StartRestore(restore, index, True, disk_index)
         return [self.running_restore] if self.running_restore else []
+
+    def reconcile_eviction(
+        self, directive: AgentDirective, has_no_writer: bool, has_stepped: bool, is_waiting: bool
+    ) -> list[AgentAction]:
+        """has_stepped and is_waiting describe the worker of the directive's generation."""
+        permit = self._get_unused_permit(directive)
+        is_urgent = permit is not None and (permit.hold or is_waiting or directive.has_deadline)
+        if self._running_eviction:
+            return [CancelTransfer("eviction")] if is_urgent else []
+        if not self.is_bounded and self.copies.newest_digest:
+            self.copies.drop_superseded_copies()
+        # Before the ranks are assigned, any snapshot may belong to a set that is yet to commit.
+        if not (self.is_bounded and directive.has_group and has_no_writer) or self.running_restore:
+            return []
+        if directive.restore and not self.restored:
+            return []
+        busy_indexes = {*self._uploads, *([self.free_index] if self._is_offered else [])}
+        busy_indexes |= {t.buffer_index for t in (self.running_upload, self._running_seal) if t}
+        needed_indexes = {self.resident_index}
+        if self.restored and not has_stepped:
+            needed_indexes.add(self.restored.buffer_index)
+        for index in sorted(self.allocated_indexes - needed_indexes - busy_indexes):
+            return [self._start_eviction(index, may_save=not is_urgent)]
+        index = self.resident_index
+        is_next = permit is not None and index not in busy_indexes and not is_urgent
+        if is_next and self.copies.needs_save(self.contents[index]):
+            return [self._start_eviction(index, may_save=True)]
+        return []
+
+    def finish_eviction(self, has_succeeded: bool) -> None:
+        started, self._running_eviction = self._running_eviction, None
+        assert started
+        if isinstance(started, StartSave):
+            self.copies.finish_save(started, has_succeeded)
+        else:
+            self.allocated_indexes.discard(started.buffer_index)
+
+    def _start_eviction(self, index: int, may_save: bool) -> AgentAction:
+        if may_save and self.copies.needs_save(self.contents[index]):
+            self._running_eviction = self.copies.start_save(index, self.contents[index])
+        else:
+            self._running_eviction, self.contents[index] = StartRelease(index), BufferContent()
+        return self._running_eviction
+
+    def _list_contents(self) -> list[BufferContent]:
+        return [*self.contents, *(c for c in self.copies.contents if c not in self.contents)]
+
+    def _get_unused_permit(self, directive: AgentDirective) -> Permit | None:
+        assignment, permit = directive.assignment, directive.next_permit or directive.permit
+        if assignment is None or (assignment.needs_part and self.restored is None):
+            return None
+        return permit if permit and self._find_index(permit.attempt) is None else None
 
     def _find_index(self, attempt: int) -> int | None:
         uploads = self._uploads.items()
@@ -192,6 +279,10 @@ class BufferState:
 
     def _choose_free_index(self) -> int | None:
         """The lowest index is preferred, so a job without local snapshots touches only two."""
+        if self._running_eviction:
+            return None
+        if self.is_bounded:
+            return None if self.resident_index in self._uploads else self.resident_index
         indexes = set(range(len(self.contents))) - {self._newest_index, *self._uploads}
         return min(indexes, key=lambda index: (index == self._committed_index, index), default=None)
 
@@ -207,16 +298,28 @@ class BufferState:
             if snapshot.generation == directive.generation:
                 if snapshot.attempt == directive.committed_attempt:
                     self._committed_index = index
+                    self.copies.committed_digest = self.contents[index].part_digest
                 if snapshot.attempt == max(directive.committed_attempt, directive.local_attempt):
                     self._newest_index = index
+                    self.copies.newest_digest = self.contents[index].part_digest
             if not directive.is_permitted(snapshot):
                 del self._uploads[index]
         return len(self._uploads) < len(open_uploads)
 
     def _adopt_local_snapshot(self, directive: AgentDirective) -> None:
         local, permit = directive.local_snapshot, directive.permit
+        if not (local and permit):
+            return
+        is_in_memory = any(content.describe_snapshot() == local for content in self.contents)
+        if (disk_index := self.copies.find_snapshot(local)) is not None:
+            if self.running_restore or isinstance(self._running_eviction, StartRelease):
+                return
+            if not is_in_memory:  # The upload loads it.
+                self.contents[self.resident_index] = self.copies.contents[disk_index]
+                self.restored = None
         for index, content in enumerate(self.contents):
-            if local and permit and content.snapshot and content.describe_snapshot() == local:
+            if content.snapshot and content.describe_snapshot() == local:
+                self._is_offered &= index != self.free_index
                 snapshot = replace(
                     content.snapshot,
                     generation=directive.generation,

@@ -32,7 +32,7 @@ from stepmark.protocol.archive import ArchiveResult, CopyObject
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS, JobConfig
 from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
-from stepmark.protocol.packing import MemoryReport
+from stepmark.protocol.packing import MemoryReport, is_extra_agent
 from stepmark.protocol.prestart import SetupComplete, SetupRejected
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
@@ -74,11 +74,12 @@ class AgentMachine:
         self.directive = AgentDirective(generation=0, job_id=info.job_id)
         self._whole_directive = self.directive
         """Unlike `directive`, which is as it was received, it always has the placements."""
-        self.buffers = BufferState(list(self._index.contents))
+        self.buffers = BufferState(self._index)
         self.transferred_bytes = self.archive_progress = self.rewrite_progress = self.part_size = 0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
         self.memory: MemoryReport | None = None
+        self.snapshot_disk_error = ""
         self.file_list_requests: tuple[FileListRequest, ...] = ()
         self._info = info
         self._failure_timeout = failure_timeout
@@ -112,6 +113,11 @@ class AgentMachine:
         is_current = progress.generation == self.directive.generation
         return assignment.rank if assignment and is_current and progress.totals.step_count else None
 
+    def get_resident_index(self) -> int | None:
+        """Return the only buffer that may take memory, or None if all are known to fit."""
+        has_size = self.part_size or self.directive.spare_buffer_size
+        return None if has_size and not self.buffers.is_bounded else self.buffers.resident_index
+
     def handle_directive(self, now: float, directive: AgentDirective) -> list[AgentAction]:
         current = self.directive
         if (directive.generation, directive.sequence) <= (current.generation, current.sequence):
@@ -119,7 +125,9 @@ class AgentMachine:
         if current.job_id not in (0, directive.job_id):
             return []
         if self._index.job_id not in (0, directive.job_id):
-            self.buffers = BufferState([BufferContent()] * len(self._index.contents))
+            contents = (BufferContent(),) * len(self._index.contents)
+            is_bounded = self.buffers.is_bounded
+            self.buffers = BufferState(BufferIndex(contents=contents, is_bounded=is_bounded))
         self.directive = directive
         self._whole_directive = directive.restore_placements(self._whole_directive)
         if directive.restore:
@@ -219,6 +227,10 @@ class AgentMachine:
             self._failure = Failure(directive.generation, "fatal", step, message)
         return self._reconcile_state(now)
 
+    def handle_eviction_done(self, now: float, has_succeeded: bool) -> list[AgentAction]:
+        self.buffers.finish_eviction(has_succeeded)
+        return self._reconcile_state(now)
+
     def handle_rewrite_done(self, now: float, result: RewriteResult) -> list[AgentAction]:
         self._rewrite.finish_task(result)
         return self._reconcile_state(now)
@@ -261,6 +273,12 @@ class AgentMachine:
         actions = [
             *self.buffers.reconcile_upload(self._whole_directive, has_no_writer),
             *self.buffers.reconcile_restore(directive, has_no_writer),
+            *self.buffers.reconcile_eviction(
+                directive,
+                has_no_writer,
+                has_stepped=self.get_stepping_rank(self._progress) is not None,
+                is_waiting=self._progress.activity in ("holding", "throttled"),
+            ),
             *self._rewrite.reconcile_task(
                 directive.rewrite and directive.rewrite.key, self._create_rewrite_start
             ),
@@ -272,7 +290,7 @@ class AgentMachine:
             *self._publish_report(now),
         ]
         previous, job_id = self._index, directive.job_id or self._index.job_id
-        self._index = BufferIndex(job_id, self._last_rank, tuple(self.buffers.contents))
+        self._index = self.buffers.create_index(job_id, self._last_rank)
         return actions if self._index == previous else [self._index, *actions]
 
     def _create_rewrite_start(self) -> StartRewrite | None:
@@ -313,7 +331,7 @@ class AgentMachine:
             buffers.offer_free_buffer(directive) if assignment else None,
             buffers.free_index,
             directive.committed_attempt,
-            directive.spare_buffer_size,
+            None if is_extra_agent(self._info.name) else directive.spare_buffer_size,
             self._cost_seconds,
             directive.local_attempt,
             directive.permit.attempt if directive.permit else 0,
@@ -321,6 +339,7 @@ class AgentMachine:
             resharding=directive.resharding if assignment else None,
             is_resize_pending=directive.is_resize_pending,
             forecast=worker.early.forecast if worker.early else None,
+            resident_index=self.get_resident_index(),
         )
         return [] if worker.directive == previous else [worker.directive]
 
@@ -437,5 +456,7 @@ class AgentMachine:
             memory=self.memory,
             prestart=self.prestart.create_report(directive, self._worker.early),
             has_restored=bool(directive.assignment and buffers.restored),
+            is_memory_bounded=buffers.is_bounded,
+            snapshot_disk_error=self.snapshot_disk_error if buffers.is_bounded else "",
         )
         return [Publish(report)]

@@ -20,6 +20,9 @@ class MemoryReserve:
         self._chunks: list[mmap.mmap] = []
         self._chunk_count = 0
 
+    def get_size(self) -> int:
+        return len(self._chunks) * CHUNK_BYTES
+
     def resize(self, size: int) -> Future[None]:
         """Hold size bytes, rounded down to whole chunks. The work is done in the background."""
         self._chunk_count = max(0, size) // CHUNK_BYTES

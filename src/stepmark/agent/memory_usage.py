@@ -7,13 +7,17 @@ import socket
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path, PurePath
+from typing import NamedTuple
 
 import xxhash
 
+from stepmark.agent.workspaces import PARITY_FRACTION
 from stepmark.protocol.packing import MemoryReport
 from stepmark.protocol.process import list_children
 
 SAMPLE_SECONDS = 1.0
+RESERVED_BYTES = 256 << 20
+"""With less room than this beside a rank's projected peak, its machine is short of memory."""
 TOLERANCE = 0.02
 """The report stays as it is until a size has changed by this fraction, to keep heartbeats small."""
 _CGROUP_FILES = {
@@ -23,8 +27,22 @@ _CGROUP_FILES = {
 """By controller, for cgroups 2 and 1: the limit, the usage, and the prefix in memory.stat."""
 
 
+class Headroom(NamedTuple):
+    part_size: int = 0
+    growth_bytes: int = 0
+    """What the rank has yet to allocate, if all its buffers are in memory."""
+    available_bytes: int = 0
+    """In the tightest pool, once the agent has freed what it holds only for speed."""
+
+
 class MemoryUsage:
-    def __init__(self, buffer_descriptors: Sequence[int], may_pack: bool) -> None:
+    def __init__(
+        self, buffer_descriptors: Sequence[int], may_pack: bool, buffer_limit: int = 3
+    ) -> None:
+        self.headroom = Headroom()
+        """It is replaced by each sample."""
+        self._buffer_count = min(len(buffer_descriptors), buffer_limit)
+        self._buffer_bytes = 0
         self._buffers = buffer_descriptors
         self._may_pack = may_pack
         self._sample_time = -math.inf
@@ -47,25 +65,36 @@ class MemoryUsage:
         """
         rank, has_part_size = self._report.rank, self._report.has_part_size
         is_first_snapshot = stepping_rank is not None and part_size > 0 and not has_part_size
+        has_grown = part_size > (1 + TOLERANCE) * self.headroom.part_size
         if stepping_rank not in (None, rank):
             rank, self._worker_peak_bytes, self._other_peak_bytes = stepping_rank, 0, 0
-        elif now - self._sample_time < SAMPLE_SECONDS and not is_first_snapshot:
+        elif now - self._sample_time < SAMPLE_SECONDS and not (is_first_snapshot or has_grown):
             return self._report
         self._sample_time = now
         other_pids = {os.getpid(), *list_children(os.getpid())} - {worker_pid}
         other_bytes = sum(_read_process_sizes(pid).get("RssAnon", 0) for pid in other_pids)
         buffer_bytes = sum(512 * os.fstat(descriptor).st_blocks for descriptor in self._buffers)
-        peak_bytes = self._report.peak_bytes
+        if buffer_bytes < self._buffer_bytes:
+            _reset_peak(worker_pid)
+        self._buffer_bytes = buffer_bytes
+        peak_bytes, optional_bytes = self._report.peak_bytes, self._report.optional_bytes
         if stepping_rank is not None:
             self._worker_peak_bytes = max(self._worker_peak_bytes, _read_tree_peak(worker_pid))
             self._other_peak_bytes = max(self._other_peak_bytes, other_bytes - prestarted_bytes)
-            full_buffer_bytes = len(self._buffers) * (part_size or self._worker_peak_bytes)
+            full_buffer_bytes = self._buffer_count * (part_size or self._worker_peak_bytes)
+            full_buffer_bytes = max(buffer_bytes, full_buffer_bytes)
             peak_bytes = self._worker_peak_bytes + self._other_peak_bytes
-            peak_bytes += max(buffer_bytes, full_buffer_bytes)
+            peak_bytes += full_buffer_bytes
+            bounded_bytes = int((1 + PARITY_FRACTION) * (part_size or self._worker_peak_bytes))
+            optional_bytes = max(0, full_buffer_bytes - bounded_bytes)
             has_part_size = part_size > 0
         used_bytes = _read_process_sizes(worker_pid).get("RssAnon", 0) + other_bytes + buffer_bytes
+        pools = read_available_bytes()
+        growth_bytes = max(0, max(self._worker_peak_bytes, part_size) - _read_tree_size(worker_pid))
+        growth_bytes += max(0, self._buffer_count * part_size - buffer_bytes)
+        self.headroom = Headroom(part_size, growth_bytes, min(pools.values()) + prestarted_bytes)
         report = MemoryReport(
-            used_bytes, read_available_bytes(), self._may_pack, rank, peak_bytes, has_part_size
+            used_bytes, pools, self._may_pack, rank, peak_bytes, has_part_size, optional_bytes
         )
         if not _are_reports_close(self._report, report):
             self._report = report
@@ -128,6 +157,19 @@ def _read_tree_peak(pid: int) -> int:
     with suppress(OSError):  # A process may exit at any time.
         peak_bytes += sum(map(_read_tree_peak, list_children(pid)))
     return peak_bytes
+
+
+def _read_tree_size(pid: int) -> int:
+    size = _read_process_sizes(pid).get("RssAnon", 0)
+    with suppress(OSError):
+        size += sum(map(_read_tree_size, list_children(pid)))
+    return size
+
+
+def _reset_peak(pid: int) -> None:
+    """VmHWM includes the buffers that have been released since."""
+    with suppress(OSError):
+        Path(f"/proc/{pid}/clear_refs").write_text("5")
 
 
 def _read_process_sizes(pid: int) -> dict[str, int]:

@@ -18,8 +18,10 @@ from stepmark.agent.actions import (
     CancelTransfer,
     KillWorker,
     StartArchiveTask,
+    StartRelease,
     StartRestore,
     StartRewrite,
+    StartSave,
     StartSeal,
     StartUnitListing,
     StartUpload,
@@ -27,18 +29,17 @@ from stepmark.agent.actions import (
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.cpu_activity import CpuActivity
 from stepmark.agent.machine import AgentMachine
-from stepmark.agent.memory_reserve import MemoryReserve
-from stepmark.agent.memory_usage import MemoryUsage
+from stepmark.agent.memory_manager import MemoryManager
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.prestart import PrestartPolicy
 from stepmark.agent.prestart_memory import PrestartMemory
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.errors import CorruptionError
-from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
+from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
 from stepmark.parts.transfer import Gating, Transfer
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.agent import AgentDirective
+from stepmark.protocol.agent import AgentDirective, Snapshot
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.gate import Gate
 from stepmark.protocol.launch import extract_options
@@ -83,14 +84,18 @@ class AgentNode:
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {
             task: ThreadPoolExecutor(1)
-            for task in ("seal", "upload", "restore", "rewrite", "archive")
+            for task in ("seal", "upload", "restore", "rewrite", "archive", "eviction")
         }
         self._running: dict[str, Transfer] = {}
-        self._reserve = MemoryReserve()
         self._cpu = CpuActivity()
-        self._memory = None
-        if not info.is_in_local_cluster:
-            self._memory = MemoryUsage(config.memory.buffers, config.job.pack_ranks)
+        self._memory = MemoryManager(
+            config,
+            self._machine,
+            self._workers,
+            self._buffers,
+            self._transfers.files,
+            is_reported=not info.is_in_local_cluster,
+        )
         self._gate = Gate(config.gate)
         self._gate.open()
         self._may_gate = config.gate and config.job.upload_bytes_per_second is None
@@ -116,7 +121,9 @@ class AgentNode:
 
     def _handle_tick(self) -> None:
         progress, permit = self._workers.read_progress(), self._machine.directive.permit
-        self._machine.standby_is_ready = self._workers.prepare_standby(self._machine.part_size)
+        self._machine.standby_is_ready = self._workers.prepare_standby(
+            self._machine.part_size, self._machine.get_resident_index()
+        )
         self._manage_prestart()
         self._machine.file_list_requests = self._workers.answer_requests(self._machine.directive)
         if upload := self._running.get("upload"):
@@ -132,7 +139,7 @@ class AgentNode:
             self._machine.rewrite_progress = rewrite.total_bytes
         now, pid = time.monotonic(), self._workers.worker.process.pid
         self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
-        self._measure_memory(progress)
+        self._memory.update_machine(progress)
         self._execute_actions(self._machine.handle_tick(now, progress))
 
     def _manage_prestart(self) -> None:
@@ -145,22 +152,15 @@ class AgentNode:
         while machine.prestart.discards:
             workers.worker.log_message(f"prestart: discarded: {machine.prestart.discards.pop(0)}")
 
-    def _measure_memory(self, progress: Progress) -> None:
-        if self._memory:
-            machine, pid = self._machine, self._workers.worker.process.pid
-            machine.memory = self._memory.measure_memory(
-                time.monotonic(),
-                pid,
-                machine.part_size,
-                machine.get_stepping_rank(progress),
-                self._workers.read_prestarted_bytes(),
-            )
-
     def _handle_event(self, event: Received | Disconnected) -> None:
         if isinstance(event, Received) and isinstance(event.message, AgentDirective):
             self._handle_directive(event.message)
 
     def _handle_directive(self, directive: AgentDirective) -> None:
+        if directive.spare_buffer_size or (
+            directive.restore and not self._machine.buffers.restored
+        ):
+            self._memory.update_machine(self._workers.read_progress(), directive)
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is not directive:
             return
@@ -171,14 +171,17 @@ class AgentNode:
         self._execute_actions(actions)
         self._machine.file_list_requests = self._workers.answer_requests(directive)
         if directive.spare_buffer_size and not is_extra_agent(self._config.name):
-            prefault_in_background(self._buffers[:2], directive.spare_buffer_size)
+            buffers = list_used_buffers(self._buffers, self._machine.get_resident_index())
+            prefault_in_background(buffers[:2], directive.spare_buffer_size)
 
     def _handle_worker_message(self, message: WorkerMessage) -> None:
+        if isinstance(message, Snapshot):
+            self._memory.update_machine(self._workers.read_progress(), message)
         self._execute_actions(self._machine.handle_worker_message(time.monotonic(), message))
         if isinstance(message, ProgressMessage):
             self._handle_tick()
         else:  # The first commit must find the rank's peak, also if it precedes the next tick.
-            self._measure_memory(self._workers.read_progress())
+            self._memory.update_machine(self._workers.read_progress())
 
     def _handle_death(self, exit_code: int, progress: Progress) -> None:
         now = time.monotonic()
@@ -221,6 +224,9 @@ class AgentNode:
                     self._start_task(
                         "upload", work, machine.handle_upload_done, *self._plan_upload(action)
                     )
+                case StartSave() | StartRelease():
+                    eviction = partial(transfers.evict_buffer, action)
+                    self._start_task("eviction", eviction, machine.handle_eviction_done)
                 case StartRewrite():
                     rewrite = partial(transfers.rewrite_object, action)
                     # It may restore redundancy, so it never falls behind the paced rate.
@@ -239,7 +245,10 @@ class AgentNode:
                     self._start_task(
                         "restore",
                         partial(
-                            transfers.restore_part, action, report_wait=self._post_restore_error
+                            transfers.restore_part,
+                            action,
+                            report_wait=self._post_restore_error,
+                            is_bounded=machine.buffers.is_bounded,
                         ),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
@@ -254,14 +263,14 @@ class AgentNode:
 
     def _resize_reserve(self, directive: WorkerDirective) -> None:
         if directive.assignment:
-            self._reserve.resize(0)
+            self._memory.reserve.resize(0)
         elif size := directive.spare_buffer_size:
             self._reserve_state_memory(size)
 
     def _reserve_state_memory(self, size: int) -> None:
         # A worker that is larger than its libraries holds a module-level state already.
         excess = max(0, self._workers.worker.read_private_bytes() - LIBRARY_BYTES)
-        self._reserve.resize(size - excess)
+        self._memory.reserve.resize(size - excess)
 
     def _post_restore_error(self, text: str) -> None:
         def report_error() -> None:

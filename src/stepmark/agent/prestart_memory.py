@@ -2,11 +2,9 @@
 
 import math
 
-from stepmark.agent.memory_usage import SAMPLE_SECONDS, read_available_bytes
+from stepmark.agent.memory_usage import RESERVED_BYTES, SAMPLE_SECONDS, read_available_bytes
 from stepmark.agent.prestart import PrestartPolicy
 from stepmark.protocol.packing import MemoryReport
-
-RESERVED_BYTES = 256 << 20
 
 
 class PrestartMemory:

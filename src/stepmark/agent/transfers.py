@@ -2,19 +2,23 @@
 
 from collections import ChainMap
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from stepmark.agent.actions import (
     StartArchiveTask,
+    StartRelease,
     StartRestore,
     StartRewrite,
+    StartSave,
     StartSeal,
     StartUnitListing,
     StartUpload,
 )
 from stepmark.agent.archive_tasks import ArchiveTaskRunner
+from stepmark.agent.buffer_files import BufferFiles, round_to_pages
 from stepmark.agent.part_upload import PartUpload
-from stepmark.agent.workspaces import BufferWorkspace, Spool, SpoolView
+from stepmark.agent.workspaces import BoundedWorkspace, BufferWorkspace, Spool, SpoolView
 from stepmark.backoff import compute_backoff_seconds
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
@@ -46,6 +50,8 @@ _RELEASED_HEADERS = [b"STEPMARK" + version.to_bytes(8, "little") for version in 
 class Transfers:
     def __init__(self, config: NodeConfig, buffers: list[SharedBuffer]) -> None:
         self.source = RemoteFragmentSource(config.credentials, config.job.failure_timeout)
+        disk_files = config.memory.disk_files if config.memory else ()
+        self.files = BufferFiles(disk_files, config.agent_count, config.job.failure_timeout / 2)
         self._job = config.job
         self._data_dir = Path(config.data_dir)
         self._buffers = buffers
@@ -96,16 +102,28 @@ class Transfers:
         return Upload(action.snapshot, prepared, seal=action.seal)
 
     def restore_part(
-        self, action: StartRestore, transfer: Transfer, report_wait: Callable[[str], object]
+        self,
+        action: StartRestore,
+        transfer: Transfer,
+        report_wait: Callable[[str], object],
+        is_bounded: bool = False,
     ) -> tuple[bool, str | None]:
         """Return whether the buffer holds the part, and the damage if it never can."""
         part, contents = action.restore.part, action.restore.contents
         buffer = self._buffers[action.buffer_index].get_view(get_buffer_size(part, contents))
+        is_intact = partial(matches_digest, buffer[: part.size], part.digest)
         if not action.download:
-            return matches_digest(buffer[: part.size], part.digest), None
-        failure_count, workspace = 0, BufferWorkspace(self._buffers[1 - action.buffer_index])
+            return is_intact(), None
+        if action.disk_index is not None and self.files.load_buffer(
+            action.disk_index, buffer[: part.size], is_intact, transfer
+        ):
+            return True, None
+        failure_count, parity_buffer = 0, self._buffers[action.workspace_index]
         self.source.timeout_seconds = self._job.failure_timeout / 2
         while not transfer.cancelled.is_set():
+            workspace = BufferWorkspace(parity_buffer)
+            if is_bounded and not self.files.error:
+                workspace = BoundedWorkspace(parity_buffer, part.size, Spool(self._data_dir))
             try:
                 digests = download_part(self.source, part, buffer, transfer, workspace, contents)
             except CorruptionError as error:
@@ -122,6 +140,15 @@ class Transfers:
                     self._cache_bases(digests)
                 return True, None
         return False, None
+
+    def evict_buffer(self, action: StartSave | StartRelease, transfer: Transfer) -> bool:
+        """Return whether it succeeded."""
+        buffer = self._buffers[action.buffer_index]
+        if isinstance(action, StartRelease):
+            buffer.release_pages()
+            return True
+        view = buffer.get_view(round_to_pages(action.content.size))
+        return self.files.save_buffer(action.disk_index, view, transfer)
 
     def rewrite_object(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
         lower_thread_priority()
@@ -145,9 +172,8 @@ class Transfers:
 
     def _split_buffer(self, snapshot: Snapshot, buffer_index: int) -> tuple[memoryview, memoryview]:
         """Return the part and the output."""
-        output_end = snapshot.output_start + snapshot.output_size - snapshot.output_offset
-        buffer = self._buffers[buffer_index].get_view(max(snapshot.part_size, output_end))
-        return buffer[: snapshot.part_size], buffer[snapshot.output_start : output_end]
+        buffer = self._buffers[buffer_index].get_view(snapshot.buffer_size)
+        return buffer[: snapshot.part_size], buffer[snapshot.output_start : snapshot.output_end]
 
     def _get_sealed_digests(
         self, action: StartUnitListing | StartUpload, transfer: Transfer
@@ -157,8 +183,16 @@ class Transfers:
         index = action.buffer_index
         is_sealed = index in self._sealed and self._sealed[index][0] == action.snapshot
         start_seal = StartSeal(action.snapshot, index)
-        if not is_sealed and self.seal_snapshot(start_seal, transfer).seal != action.seal:
-            raise CorruptionError(CHANGED_BUFFER_ERROR)
+
+        def is_intact() -> bool:
+            return self.seal_snapshot(start_seal, transfer).seal == action.seal
+
+        if not (is_sealed or is_intact()):
+            buffer = self._buffers[index].get_view(action.snapshot.buffer_size)
+            if action.disk_index is None or not self.files.load_buffer(
+                action.disk_index, buffer, is_intact, transfer
+            ):
+                raise CorruptionError(CHANGED_BUFFER_ERROR)
         return self._sealed[index][1]
 
     def _cache_bases(self, bases: dict[bytes, list[bytes]]) -> None:

@@ -82,7 +82,7 @@ class WorkerSupervisor:
             self.worker = self._promote_standby() or self._start_process(delay)
             handle_exit(exit_code, progress)
 
-    def prepare_standby(self, buffer_size: int) -> bool:
+    def prepare_standby(self, buffer_size: int, resident_index: int | None) -> bool:
         """Start a standby when it is due, and have it map the buffers. Return if it is ready."""
         standby, now = self._standby, time.monotonic()
         if standby and standby.exit_code.done() and standby.loaded and not self._prestart.standby:
@@ -97,7 +97,11 @@ class WorkerSupervisor:
         if buffer_size + capacity > self._standby_buffer_size:
             self._standby_buffer_size = buffer_size + capacity
             forecast = self._prestart.standby.forecast if self._prestart.standby else None
-            standby.send(WorkerDirective(spare_buffer_size=buffer_size, forecast=forecast))
+            standby.send(
+                WorkerDirective(
+                    spare_buffer_size=buffer_size, forecast=forecast, resident_index=resident_index
+                )
+            )
         return True
 
     def prestart_standby(self, directive: AgentDirective, is_ready: bool) -> None:

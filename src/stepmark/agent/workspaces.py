@@ -3,6 +3,7 @@
 import mmap
 import os
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from stepmark.parts.blocks import BlockView
@@ -10,6 +11,8 @@ from stepmark.parts.download import Workspace
 from stepmark.parts.shared_buffer import SharedBuffer
 
 RESIDENT_BYTES = 16 << 20
+PARITY_FRACTION = 0.25
+"""Of a part's size: the memory that a download may use for parity, when memory is short."""
 
 
 class BufferWorkspace(Workspace):
@@ -47,6 +50,24 @@ class Spool(Workspace):
             self._accessed_bytes = 0
             for mapping in self._mappings:
                 mapping.madvise(mmap.MADV_DONTNEED)  # A shared mapping keeps its content.
+
+
+class BoundedWorkspace(BufferWorkspace):
+    """Receives the parity beyond PARITY_FRACTION of the part in a spool, if the disk has room."""
+
+    def __init__(self, buffer: SharedBuffer, part_size: int, spool: Spool) -> None:
+        super().__init__(buffer)
+        self._limit = PARITY_FRACTION * part_size + RESIDENT_BYTES
+        self._spool = spool
+
+    def get_parity_buffer(self, index: int, size: int) -> memoryview:
+        if (index + 1) * size > self._limit:
+            with suppress(OSError):
+                return self._spool.allocate_buffer(size)
+        return super().get_parity_buffer(index, size)
+
+    def count_access(self, size: int) -> None:
+        self._spool.count_access(size)
 
 
 class SpoolView(BlockView):

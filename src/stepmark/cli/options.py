@@ -208,7 +208,7 @@ def create_job_config(
         create_positive_option("Local snapshot interval. Default: from measured cost.", TUNING),
     ] = None,
     snapshot_buffers: Annotated[
-        int, Option(min=2, max=3, help="Copies of the state in memory.", rich_help_panel=TUNING)
+        int, Option(min=1, max=3, help="The most snapshots in memory.", rich_help_panel=TUNING)
     ] = DEFAULTS.snapshot_buffers,
     seconds_between_failures: Annotated[
         float, create_positive_option("M in the automatic interval sqrt(2CM).", TUNING)

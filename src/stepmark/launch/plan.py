@@ -162,6 +162,7 @@ class LaunchPlan:
                 node,
                 coordinators=coordinators,
                 copy_threads=copy_threads,
+                agent_count=max(1, agent_count),
                 args_fingerprint=args_fingerprint,
             )
             for node in self.nodes

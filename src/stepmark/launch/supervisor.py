@@ -5,16 +5,18 @@ import selectors
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CODE, SIGTERM_REPORT
-from stepmark.protocol.config import AgentMemory, NodeConfig, ProcessRole
+from stepmark.protocol.config import DISK_FILE_COUNT, AgentMemory, NodeConfig, ProcessRole
 from stepmark.protocol.descendants import compute_tag, kill_tagged
 from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
@@ -51,15 +53,26 @@ class _Slot:
 def _add_memory(config: NodeConfig) -> NodeConfig:
     if config.role != "agent" or config.job.target is None:
         return config
-    count = config.job.snapshot_buffers if config.job.uses_local_snapshots else 2
+    # A download decodes in a second buffer, which takes no memory at other times.
+    count = max(2, config.job.snapshot_buffers) if config.job.uses_local_snapshots else 2
     buffers = tuple(create_memory_file("stepmark-snapshot") for _ in range(count))
-    files = map(create_memory_file, ("stepmark-buffer-index", "stepmark-digests"))
-    return replace(config, memory=AgentMemory(buffers, *files))
+    index, digests = map(create_memory_file, ("stepmark-buffer-index", "stepmark-digests"))
+    disk_files = _create_disk_files(config.run_dir)
+    return replace(config, memory=AgentMemory(buffers, index, digests, disk_files))
+
+
+def _create_disk_files(directory: str) -> tuple[int, ...]:
+    """They stay empty while the machine has enough memory, and vanish with the launcher."""
+    with suppress(OSError), ExitStack() as stack:
+        create_file = partial(tempfile.TemporaryFile, dir=directory)
+        files = [stack.enter_context(create_file()) for _ in range(DISK_FILE_COUNT)]
+        return tuple(os.dup(file.fileno()) for file in files)
+    return ()
 
 
 def _list_memory_descriptors(config: NodeConfig) -> tuple[int, ...]:
     memory = config.memory
-    return (*memory.buffers, memory.index, memory.digests) if memory else ()
+    return (*memory.buffers, memory.index, memory.digests, *memory.disk_files) if memory else ()
 
 
 def _read_reports(slot: _Slot, now: float) -> None:

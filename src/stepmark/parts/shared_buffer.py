@@ -10,6 +10,7 @@ from stepmark.protocol.limits import describe_allocation
 
 MADV_POPULATE_WRITE = 23  # Linux 5.14
 _PREFAULT_STEP_BYTES = 2 << 20
+_RELEASE_STEP_BYTES = 64 << 20
 _PREFAULT_LOCK = threading.Lock()
 _madvise = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
     ("madvise", ctypes.pythonapi)
@@ -22,7 +23,7 @@ def populate_pages(address: int, size: int) -> None:
 
 
 class SharedBuffer:
-    """Each process has its own instance and mapping. The memory only ever grows."""
+    """Each process has its own instance and mapping. The file only ever grows."""
 
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
@@ -47,6 +48,18 @@ class SharedBuffer:
             populate_pages(ctypes.addressof(first_byte) + start, length)
             self.prefaulted_size = start + length
 
+    def measure_allocated_bytes(self) -> int:
+        return 512 * os.fstat(self.descriptor).st_blocks
+
+    def release_pages(self) -> None:
+        """Free the memory in every process. The views stay valid, and then hold zeros."""
+        size = os.fstat(self.descriptor).st_size
+        with mmap.mmap(self.descriptor, size) as mapping:
+            address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+            for start in range(0, size, _RELEASE_STEP_BYTES):
+                _madvise(address + start, min(_RELEASE_STEP_BYTES, size - start), mmap.MADV_REMOVE)
+        self.prefaulted_size = 0
+
     def _map_memory(self, size: int) -> mmap.mmap:
         with self._lock:
             if self._mapping is None or len(self._mapping) < size:
@@ -59,8 +72,12 @@ class SharedBuffer:
             return self._mapping
 
 
-def list_used_buffers(buffers: list[SharedBuffer]) -> list[SharedBuffer]:
+def list_used_buffers(
+    buffers: list[SharedBuffer], resident_index: int | None = None
+) -> list[SharedBuffer]:
     """A third buffer is allocated only once the job takes local snapshots."""
+    if resident_index is not None:
+        return [buffers[resident_index]]
     return buffers[:2] + [buffer for buffer in buffers[2:] if os.fstat(buffer.descriptor).st_size]
 
 

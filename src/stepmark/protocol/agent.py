@@ -135,7 +135,7 @@ class Permit(Struct, frozen=True, array_like=True):
 
 
 class LocalSnapshot(Struct, frozen=True, array_like=True):
-    """A sealed snapshot in an agent's memory, with its reference digests and uncommitted output."""
+    """A sealed snapshot that an agent holds, with its reference digests and uncommitted output."""
 
     rank: int
     generation: int
@@ -291,6 +291,14 @@ class Snapshot(Struct, frozen=True, tag=True, omit_defaults=True):
     needs_trial: bool = False
     """It omits a hook, attribute or local without which the job has never resumed."""
 
+    @property
+    def output_end(self) -> int:
+        return self.output_start + self.output_size - self.output_offset
+
+    @property
+    def buffer_size(self) -> int:
+        return max(self.part_size, self.output_end)
+
 
 class Seal(Struct, frozen=True, array_like=True):
     part_digest: bytes
@@ -417,6 +425,10 @@ class AgentReport(Struct, frozen=True, tag=True, omit_defaults=True):
     suspended_seconds: float = math.inf
     """If progress.suspended, the part of stalled_seconds since the worker was last seen to run."""
     prestart: PrestartReport = PrestartReport()
+    is_memory_bounded: bool = False
+    """Only one snapshot buffer is in memory, and the other snapshots are on the local disk."""
+    snapshot_disk_error: str = ""
+    """With is_memory_bounded, why the disk has no snapshots."""
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

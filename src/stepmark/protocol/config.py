@@ -21,6 +21,8 @@ MAX_COORDINATORS = 9
 MAX_DATA_FRAGMENTS, MAX_PARITY_FRAGMENTS = 32, 8
 ABSENCE_TIMEOUTS = 3
 """A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
+DISK_FILE_COUNT = 2
+"""For the last committed part and the newest local snapshot."""
 SPEED_SAMPLE_SECONDS = 1.5
 OUTPUT_SEGMENT_BYTES = 1 << 20
 """A rank's last output segment is rewritten with each checkpoint until it has this size."""
@@ -54,7 +56,9 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     snapshot_seconds: float | None = None
     snapshot_buffers: int = 3
     """2 saves one state of memory, but then every rank downloads its part after a machine is
-    lost. Choose it where memory is short. See journal/local-snapshots.md.
+    lost. 1 keeps the other snapshots on the disk, which a machine does by itself when it is short
+    of memory. Choose them to leave memory to other programs. See journal/local-snapshots.md and
+    journal/disk-snapshots.md.
     """
     seconds_between_failures: float = 10_800.0
     keep_checkpoints: int | None = None
@@ -135,6 +139,8 @@ class AgentMemory(Struct, frozen=True):
     buffers: tuple[int, ...]
     index: int
     digests: int
+    disk_files: tuple[int, ...] = ()
+    """Unlinked files in the run directory, for snapshots. Empty if they could not be created."""
 
 
 class GateDescriptors(Struct, frozen=True):
@@ -168,6 +174,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     credentials: Credentials
     job: JobConfig
     copy_threads: int = 1
+    agent_count: int = 1
+    """The number of ranks that the launcher's regular agents can run."""
     memory: AgentMemory | None = None
     gate: GateDescriptors | None = None
     relay: RelayEndpoint | None = None

@@ -18,6 +18,8 @@ class MemoryReport(Struct, frozen=True, array_like=True):
     """The projected peak of the agent, its workers and its buffers."""
     has_part_size: bool = True
     """Otherwise peak_bytes assumes that a snapshot is as large as the worker's memory."""
+    optional_bytes: int = 0
+    """Of peak_bytes, the buffers that the agent gives up when the machine is short of memory."""
 
 
 def format_extra_agent_name(machine: str, index: int) -> str:

@@ -59,6 +59,8 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     is_resize_pending: bool = False
     forecast: Forecast | None = None
     """Without an assignment, it lets the process call the job's function at once."""
+    resident_index: int | None = None
+    """If set, no other buffer may be prefaulted: the machine may lack the memory."""
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):

@@ -63,7 +63,8 @@ def main() -> None:
     file_lists = LaunchFileLists(link, setup.config.machine)
 
     def handle_directive(directive: WorkerDirective) -> None:
-        prefault_in_background(list_used_buffers(buffers), directive.spare_buffer_size or 0)
+        used_buffers = list_used_buffers(buffers, directive.resident_index)
+        prefault_in_background(used_buffers, directive.spare_buffer_size or 0)
         file_lists.answer_probe(directive)
 
     link.start(handle_directive)

@@ -163,9 +163,9 @@ class Snapshots:
 
     def _prefault_buffers(self, size: int) -> None:
         """Start with the buffer of the next snapshot."""
-        session = self._session
-        free_buffer = session.buffers[session.link.directive.free_buffer_index]
-        prefault_in_background([free_buffer, *list_used_buffers(session.buffers)], size)
+        buffers, directive = self._session.buffers, self._session.link.directive
+        first = [buffers[directive.free_buffer_index]] if directive.resident_index is None else []
+        prefault_in_background(first + list_used_buffers(buffers, directive.resident_index), size)
 
     def _report_snapshot(
         self, snapshot: Snapshot, pause_end_time: float, error: str | None

@@ -8,7 +8,7 @@ import pytest
 from tests.cluster.harness import wait_until
 
 
-@pytest.mark.parametrize("buffer_count", [2, 3])
+@pytest.mark.parametrize("buffer_count", [1, 2, 3])
 def test_sets_outlive_the_worker_the_agent_and_the_leader(job, expected_output, buffer_count):
     cluster = job.cluster
     options = {"checkpoint_steps": 4000, "snapshot_seconds": 0.001, "coordinators": 2}

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stepmark.agent.actions import StartRestore, StartRewrite
 from stepmark.agent.memory_reserve import CHUNK_BYTES, MemoryReserve
 from stepmark.agent.transfers import Transfers
+from stepmark.agent.workspaces import RESIDENT_BYTES
 from stepmark.parts.archive import get_object_name, open_archive
 from stepmark.parts.download import download_object, matches_digest
 from stepmark.parts.shared_buffer import SharedBuffer
@@ -94,10 +95,10 @@ def transfers(storage, buffers, tmp_path, monkeypatch):
         yield transfers
 
 
-def restore_object(transfers, stored):
+def restore_object(transfers, stored, is_bounded=False):
     restore = Restore(0, 1, Part(stored.size, stored.digest, stored, None, b"", 0, ()), ())
     return transfers.restore_part(
-        StartRestore(restore, 1, download=True), Transfer(JOB_ID), pytest.fail
+        StartRestore(restore, 1, download=True), Transfer(JOB_ID), pytest.fail, is_bounded
     )
 
 
@@ -169,6 +170,14 @@ def test_restore_decodes_within_the_snapshot_buffers(damaged, buffers, transfers
     assert result == (True, None)
     assert matches_digest(buffers[1].get_view(PART_BYTES), damaged.digest)
     assert growth < PART_BYTES / 4
+
+
+def test_restore_with_bounded_memory_keeps_a_quarter_of_the_part_for_parity(
+    damaged, buffers, transfers
+):
+    assert restore_object(transfers, damaged, is_bounded=True) == (True, None)
+    assert matches_digest(buffers[1].get_view(PART_BYTES), damaged.digest)
+    assert buffers[0].measure_allocated_bytes() < PART_BYTES / 4 + RESIDENT_BYTES
 
 
 def test_reserve_is_resident_until_it_is_released():
