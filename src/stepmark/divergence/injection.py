@@ -2,43 +2,46 @@
 
 import os
 import signal
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Callable
 
 from stepmark.divergence.faults import FaultPlan, PlannedFault
 from stepmark.worker.session import Session
-from stepmark.worker.worker import Worker, get_session
+from stepmark.worker.worker import Worker, get_startup
 
 POLL_SECONDS = 0.05
 
 
 def add_faults(function: Callable[[Worker], object], plan: FaultPlan) -> Callable[[Worker], object]:
+    def add_injector(session: Session) -> None:
+        session.step_observer = FaultInjector(plan)
+
     def run_with_faults(worker: Worker) -> object:
-        start_steps = worker.steps
-
-        def start_faulty_steps(state: object, loader: Any, **options: Any) -> Iterator[Any]:
-            batches = start_steps(state, loader, **options)
-            return _iterate_with_faults(batches, get_session(worker), plan)
-
-        worker.steps = start_faulty_steps  # type: ignore[method-assign]
+        get_startup(worker).call_with_session(add_injector)
         return function(worker)
 
     return run_with_faults
 
 
-def _iterate_with_faults(
-    batches: Iterator[Any], session: Session, plan: FaultPlan
-) -> Iterator[Any]:
-    fired = plan.list_fired_faults()
-    fault = next((fault for fault in plan.faults if fault not in fired), None)
-    if fired and session.assignment.rank == 0 and not plan.read_restored_step(fired[-1]):
-        plan.get_marker_path(fired[-1]).write_text(str(session.step))
-    for batch in batches:
-        if fault and session.step == fault.checkpoint_step - 1:
+class FaultInjector:
+    def __init__(self, plan: FaultPlan) -> None:
+        self._plan = plan
+        self._fault: PlannedFault | None = None
+        self._has_started = False
+
+    def begin_step(self, session: Session) -> None:
+        if not self._has_started:
+            self._has_started, plan = True, self._plan
+            fired = plan.list_fired_faults()
+            self._fault = next((fault for fault in plan.faults if fault not in fired), None)
+            if fired and session.assignment.rank == 0 and not plan.read_restored_step(fired[-1]):
+                plan.get_marker_path(fired[-1]).write_text(str(session.step))
+        if self._fault and session.step == self._fault.checkpoint_step - 1:
             _schedule_checkpoint(session)
-        yield batch
+
+    def end_step(self, session: Session) -> None:
+        fault = self._fault
         if fault and (session.step, session.assignment.rank) == (fault.kill_step, fault.rank):
-            _fire_fault(session, plan, fault)
+            _fire_fault(session, self._plan, fault)
 
 
 def _schedule_checkpoint(session: Session) -> None:

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
@@ -45,6 +45,14 @@ def get_cache_directory(config: NodeConfig) -> Path:
     return Path(config.run_dir) / "cache"
 
 
+class StepObserver(Protocol):
+    """Called at the start and at the end of each step, inside it. Tools inject faults with it."""
+
+    def begin_step(self, session: "Session") -> None: ...
+
+    def end_step(self, session: "Session") -> None: ...
+
+
 class Session:
     def __init__(
         self,
@@ -74,6 +82,7 @@ class Session:
         self.hashers = StepHashers(config.job.replay_check)
         self.cost = CostEstimator(directive.cost_seconds)
         self.timer = StepTimer()
+        self.step_observer: StepObserver | None = None
         self.gate = Gate(config.gate)
         self.input_fingerprint: dict[str, str] = {}
         """Empty until the input is open."""

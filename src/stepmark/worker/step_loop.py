@@ -140,6 +140,8 @@ class StepLoop(Generic[BatchT]):
         session.check_fence()
         self._replay.begin_step(batch)
         self.in_step = True
+        if session.step_observer:
+            session.step_observer.begin_step(session)
         return batch
 
     def end_step(self) -> None:
@@ -147,6 +149,8 @@ class StepLoop(Generic[BatchT]):
         session, machine = self._session, self._session.machine
         if not self.in_step:
             raise UsageError("end_step() was called without begin_step()")
+        if session.step_observer:
+            session.step_observer.end_step(session)
         self.in_step = False
         self._state.check_first_step()
         reshard_modules()

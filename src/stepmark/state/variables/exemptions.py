@@ -32,6 +32,16 @@ _FIRST_READINGS = {clock: clock() for clock in (time.time, time.monotonic)}
 """On Linux, perf_counter reads the same clock as monotonic."""
 
 
+class AttributeHolder:
+    """Stands in the state for a framework's object. A snapshot saves its changed attributes."""
+
+    def state_dict(self) -> dict[str, Any]:
+        return {}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        pass
+
+
 def is_exempt_module(name: str) -> bool:
     return f"{name}.".startswith(("stepmark.", *_EXEMPT_PREFIXES))
 
@@ -40,7 +50,7 @@ def is_exempt_module(name: str) -> bool:
 def is_exempt_class(cls: type) -> bool:
     """A subclass of one of Stepmark's classes, such as a dataset, is the job's."""
     names = (f"{base.__module__}.{base.__name__}." for base in cls.__mro__)
-    is_own = is_exempt_module(str(cls.__module__))
+    is_own = is_exempt_module(str(cls.__module__)) and cls is not AttributeHolder
     return is_own or any(name.startswith(_EXEMPT_PREFIXES) for name in names)
 
 
