@@ -1,0 +1,66 @@
+"""A Trainer that is killed gives the results of one that runs its own loop without failures."""
+
+import difflib
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.harness import run_command
+from tests.cluster.pytorch.gates import REPOSITORY
+from tests.cluster.pytorch.trainer_digests import compute_digest
+
+transformers = pytest.importorskip("transformers")
+
+JOBS = Path(__file__).with_name("trainer_jobs.py")
+EXAMPLES = REPOSITORY / "examples/transformers"
+OPTIONS = {"storage_nodes": 3, "checkpoint_seconds": 3600, "step_timeout": 3600}
+
+
+def run_job(cluster, function_name, workers, exit_code=0, options=None, **settings):
+    directory = cluster.run_dir.with_suffix(".files")
+    directory.mkdir()
+    argument = json.dumps(settings | {"directory": str(directory)})
+    target = f"{JOBS}:{function_name}"
+    cluster.run(target, argument, exit_code=exit_code, workers=workers, **OPTIONS | (options or {}))
+    results = [json.loads(path.read_text()) for path in sorted(directory.glob("result-*"))]
+    return results, sorted(int(path.read_text()) for path in directory.glob("fault-*"))
+
+
+def compute_export_digest(cluster, key):
+    directory = cluster.run_dir.with_suffix(".export")
+    run_command("export", directory, "--weights", key, "--dir", cluster.run_dir)
+    return compute_digest(transformers.GPT2LMHeadModel.from_pretrained(directory))
+
+
+def test_early_stopping_equals_the_plain_trainer_after_kills(create_cluster):
+    """Step 3 begins an epoch, and step 7 lies inside one."""
+    arguments = {"load_best_model_at_end": True, "num_train_epochs": 6, "save_total_limit": 1}
+    expected, _ = run_job(create_cluster("plain"), "train_without_adapter", 1, arguments=arguments)
+    assert expected[0]["history"][-1]["step"] == 9
+    cluster = create_cluster()
+    assert run_job(cluster, "train", 1, arguments=arguments, kills=[3, 7]) == (expected, [3, 7])
+    assert compute_export_digest(cluster, "best_model") == expected[0]["weights"]
+
+
+def test_augmentation_in_loader_processes_is_exact_after_a_kill(create_cluster):
+    arguments = {"dataloader_num_workers": 1, "max_steps": 8}
+    expected, _ = run_job(create_cluster("clean"), "train", 2, arguments=arguments, augment=True)
+    cluster = create_cluster()
+    result = run_job(cluster, "train", 2, arguments=arguments, augment=True, kills=[4])
+    assert result == (expected, [4])
+    assert compute_export_digest(cluster, "model") == expected[0]["weights"]
+
+
+def test_variable_of_the_job_is_refused_by_name(cluster):
+    run_job(cluster, "train_with_unsaved_variable", 1, exit_code=1, options={"milestone_steps": 4})
+    assert 'process_local=["last_loss"]' in cluster.read_log()
+
+
+def test_example_changes_at_most_five_lines():
+    plain, port = (
+        (EXAMPLES / name).read_text().partition("\n\nif __name__")[0].splitlines()
+        for name in ("trainer_plain.py", "trainer.py")
+    )
+    added_lines = [line for line in difflib.ndiff(plain, port) if line[0] == "+" and line[2:]]
+    assert len(added_lines) <= 5
