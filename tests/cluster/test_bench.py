@@ -94,6 +94,24 @@ def test_bench_report_repeats_the_figures_and_rejects_wrong_output(tmp_path):
     assert "wrong_bytes=8" in json.loads(result.stdout)["difference"]
 
 
+def test_simultaneous_losses_repeat_the_set_up(tmp_path):
+    options = ("--fault=lose-memory", "--fault-ranks=2", "--setup-seconds=0.05", "--steps=6")
+    report = run_bench(tmp_path, *options)
+    assert report["correct"]
+    assert report["job"]["setup_hash_rounds"] > 0
+    assert sorted(fault["rank"] for fault in report["faults"]) == [0, 1]
+    assert sum(entry["fault_count"] for entry in report["interruptions"]) == 2
+    for entry in report["interruptions"]:
+        assert entry["lost_seconds"] == pytest.approx(sum(entry["parts"].values()), abs=1e-4)
+
+
+def test_a_notice_in_the_last_step_is_refused(tmp_path):
+    options = ("--fault=notice", "--steps=6")
+    result = run_command("bench", "--dir", tmp_path, *SMALL, *options, check=False)
+    assert result.returncode == 2
+    assert "a notice needs steps after it" in result.stderr.decode()
+
+
 def test_bare_loop_mode_takes_only_the_final_checkpoint(tmp_path):
     report = run_bench(tmp_path, "--bare-loop", "--spares=0", "--steps=6")
     assert report["correct"]
@@ -106,6 +124,7 @@ def test_bare_loop_mode_takes_only_the_final_checkpoint(tmp_path):
     [
         ("--cores-per-worker=9999", "need 19998 cores"),
         ("--mean-fault-seconds=5", "needs --fault and --steps"),
+        ("--fault-ranks=3", "exceeds --workers 2"),
         ("--frozen-fraction=2", "frozen_fraction=2.0"),
     ],
 )

@@ -3,14 +3,13 @@
 Usage: python report_comparison.py DIRECTORY
 
 DIRECTORY has the gathered results of each run in SYSTEM-NUMBER. Both systems' C is that of
-`stepmark bench-report`, but against the quiet steps on both sides of an upload.
+`stepmark bench-report`. report_run.py has the effective L.
 """
 
 import json
 import math
 import sys
 from collections import defaultdict
-from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
@@ -79,22 +78,6 @@ def read_stepmark_run(directory):
     return log, periods, {kind: value for kind, value in recoveries.items() if value}, output
 
 
-def list_cycles(log, periods):
-    quiet = cost.select_quiet_periods(log, periods)
-    commit_times = [commit["time"] for commit in log.select_events("commit")]
-    cycles = []
-    for cycle in cost.find_cycles(log, periods):
-        start_time = commit_times[commit_times.index(cycle.commit["time"]) - 1]
-        earlier = [
-            period
-            for period in quiet
-            if start_time < period.end_time < cycle.commit["time"]
-            and period.generation == cycle.commit["generation"]
-        ]
-        cycles.append(replace(cycle, baseline=earlier + cycle.quiet or cycle.baseline))
-    return cycles
-
-
 def print_figures(cycles, recovery_seconds):
     modes = sorted({cycle.commit["mode"] for cycle in cycles})
     for selection in [[mode] for mode in modes] + [modes] * (len(modes) > 1):
@@ -126,7 +109,7 @@ def main(root):
             continue
         read_run = read_peer_run if system.startswith("peer") else read_stepmark_run
         log, periods, recoveries, output = read_run(directory)
-        cycles = list_cycles(log, periods)
+        cycles = cost.find_cycles(log, periods)
         step_seconds = fmean([p.seconds for cycle in cycles for p in cycle.baseline] or [math.nan])
         print(
             f"{directory.name}: output {output}; quiet step {step_seconds:.2f};",

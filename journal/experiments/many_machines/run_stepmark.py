@@ -6,6 +6,10 @@ Usage, with the same arguments on every machine apart from --host:
 
 All machines derive one schedule from --seed. A fault names a rank, and the machine that has that
 rank kills its own processes. A fault that is due during a recovery waits for the rank's first step.
+
+lose-machine kills the launcher and its nodes, and destroy-machine also empties their directory.
+silence-machine stops them first, so that the job needs its failure timeout. notice sends SIGTERM,
+and destroys the machine when its launcher exits or after 30 s. Each such machine starts again.
 """
 
 import argparse
@@ -26,10 +30,13 @@ from stepmark.bench import timing
 from stepmark.bench.pinning import list_children  # The tag `baseline` has it only there.
 
 KINDS = ("kill-worker", "kill-agent", "lose-machine", "pause", "kill-leader", "kill-all")
-KINDS += ("destroy-machine",)
-KIND_WEIGHTS = (3, 3, 2, 0, 0, 0, 0)
+KINDS += ("destroy-machine", "silence-machine", "notice")
+KIND_WEIGHTS = (3, 3, 2, 0, 0, 0, 0, 0, 0)
 PAUSE_SECONDS = 40
 OUTAGE_SECONDS = 10
+SILENCE_SECONDS = 15
+NOTICE_SECONDS = 30
+ERASING_KINDS = ("destroy-machine", "silence-machine", "notice")
 DEFERRAL_SECONDS = 30
 ORIGIN_SKEW_SECONDS = 3
 POLL_SECONDS = 0.2
@@ -53,7 +60,7 @@ def parse_arguments():
     add("--seed", type=int, default=0)
     add("--origin-time", type=float, help="the Unix time from which the fault times count")
     add("--origin-step", type=int, default=1, help="or the step from which they count")
-    add("--fault", action="append", default=[], help="KIND:MIN:MAX, in seconds after the last")
+    add("--fault", action="append", default=[], help="KIND:MIN:MAX[:RANK_COUNT]; seconds apart")
     add("--mean-fault-seconds", type=float, help="exponential gaps, with random kinds")
     add("--last-fault-seconds", type=float, default=1800)
     separator = sys.argv.index("--")
@@ -62,17 +69,18 @@ def parse_arguments():
 
 
 def create_schedule(arguments):
-    """Return (seconds after the origin, kind, rank) for each fault."""
+    """Return (seconds after the origin, kind, ranks) for each fault."""
     generator, seconds, schedule = random.Random(arguments.seed), 0.0, []
-    for kind, minimum, maximum in (text.split(":") for text in arguments.fault):
+    for kind, minimum, maximum, *count in (text.split(":") for text in arguments.fault):
         seconds += generator.uniform(float(minimum), float(maximum))
-        schedule.append((seconds, KINDS[KINDS.index(kind)], generator.randrange(arguments.workers)))
+        ranks = generator.sample(range(arguments.workers), int(*count or [1]))
+        schedule.append((seconds, KINDS[KINDS.index(kind)], ranks))
     while arguments.mean_fault_seconds:
         seconds += generator.expovariate(1 / arguments.mean_fault_seconds)
         if seconds > arguments.last_fault_seconds:
             break
         [kind] = generator.choices(KINDS, KIND_WEIGHTS)
-        schedule.append((seconds, kind, generator.randrange(arguments.workers)))
+        schedule.append((seconds, kind, [generator.randrange(arguments.workers)]))
     return schedule
 
 
@@ -83,9 +91,13 @@ def read_used_bytes():
 
 
 class Machine:
-    def __init__(self, command, results):
+    def __init__(
+        self, command, results, outage_seconds=OUTAGE_SECONDS, erasing_kinds=ERASING_KINDS
+    ):
         self.command, self.results = command, results
+        self.outage_seconds, self.erasing_kinds = outage_seconds, erasing_kinds
         self.offsets, self.assignment_time = {}, 0.0
+        self.generation, self.step_end_times = 0, {}
         self.start_launcher()
 
     def start_launcher(self):
@@ -94,12 +106,15 @@ class Machine:
         with (self.results / "log").open("ab") as log:
             self.launcher = subprocess.Popen(self.command, env=environment, stdout=log, stderr=log)
 
+    def signal_nodes(self, number):
+        self.launcher.send_signal(signal.SIGSTOP)  # It must not restart or reap a node.
+        for pid in list_children(self.launcher.pid):
+            with suppress(ProcessLookupError):
+                os.killpg(pid, number)
+
     def kill_launcher(self):
         if self.launcher.poll() is None:
-            self.launcher.send_signal(signal.SIGSTOP)  # It must not restart or reap a node.
-            for pid in list_children(self.launcher.pid):
-                with suppress(ProcessLookupError):
-                    os.killpg(pid, signal.SIGKILL)
+            self.signal_nodes(signal.SIGKILL)
             self.launcher.kill()
             self.launcher.wait()
 
@@ -114,6 +129,9 @@ class Machine:
                     if entry["rank"] != self.rank:
                         self.assignment_time = entry["time"]
                     self.rank, self.worker_pid = entry["rank"], int(path.stem.rpartition("-")[2])
+                    self.generation = entry["generation"]
+                elif entry["type"] == "step":
+                    self.step_end_times.setdefault(entry["step"], entry["exchange_end_time"])
 
     def find_agent(self):
         """Return the agent's process id if its worker has begun a step and still runs."""
@@ -142,6 +160,30 @@ class Machine:
     def inject_fault(self, kind, rank):
         if time.time() < self.assignment_time + ORIGIN_SKEW_SECONDS:
             return  # The rank's previous machine may have had this fault.
+        self.strike_rank(kind, rank)
+
+    def replace_machine(self, kind, rank):
+        if kind == "silence-machine":
+            self.signal_nodes(signal.SIGSTOP)
+            time.sleep(SILENCE_SECONDS)
+        elif kind == "notice":
+            self.launcher.terminate()
+            try:
+                self.launcher.wait(NOTICE_SECONDS)
+            except subprocess.TimeoutExpired:
+                timing.append_entry(self.results, timing.Fault("notice-expired", time.time(), rank))
+        self.kill_launcher()
+        if kind in self.erasing_kinds:
+            directory = Path(self.command[self.command.index("--dir") + 1])
+            with suppress(FileNotFoundError):  # This machine may have been the leader.
+                saved = self.results / f"erased-{time.time()}"
+                saved.mkdir()
+                shutil.copy(directory / "events.jsonl", saved)
+            shutil.rmtree(directory)
+        time.sleep(self.outage_seconds)
+        self.start_launcher()
+
+    def strike_rank(self, kind, rank):
         deadline = time.monotonic() + DEFERRAL_SECONDS
         while self.rank == rank and time.monotonic() < deadline:
             if agent_pid := self.find_agent():
@@ -158,11 +200,7 @@ class Machine:
                 elif kind == "kill-agent":
                     os.killpg(agent_pid, signal.SIGKILL)
                 else:
-                    self.kill_launcher()
-                    if kind == "destroy-machine":
-                        shutil.rmtree(self.command[self.command.index("--dir") + 1])
-                    time.sleep(OUTAGE_SECONDS)
-                    self.start_launcher()
+                    self.replace_machine(kind, rank)
                 self.worker_pid = None
                 return
             time.sleep(POLL_SECONDS)
@@ -207,14 +245,17 @@ def main():
             used_megabytes[second] = max(megabytes, used_megabytes.get(second, 0))
             if not origin and machine.has_reached(arguments.origin_step):
                 origin = time.time()
+            # Ranks agree on this time, which the log only nears. A later rank may repeat the step.
+            if exact_time := machine.step_end_times.get(arguments.origin_step - 1):
+                origin = arguments.origin_time or min(exact_time, origin or exact_time)
             if origin and schedule and time.time() >= origin + schedule[0][0]:
-                _, kind, rank = schedule.pop(0)
+                _, kind, ranks = schedule.pop(0)
                 if kind == "kill-leader":
                     machine.kill_leader(arguments.dir)
                 elif kind == "kill-all":
                     machine.restart_with_all_machines()
-                else:
-                    machine.inject_fault(kind, rank)
+                elif machine.rank in ranks:
+                    machine.inject_fault(kind, machine.rank)
         (results / "memory.json").write_text(json.dumps(used_megabytes))
         end_time = time.monotonic() + arguments.linger_seconds
         if arguments.read_output:

@@ -52,16 +52,18 @@ class StateArrays:
         return word_count - mismatch_count, mismatch_count
 
     def measure_copy_seconds(self, run_barrier: Callable[[], object]) -> float:
-        """Time one np.copyto of this many bytes into touched memory, on all ranks at once."""
-        source = np.concatenate(self.frozen + self.dense)
-        self.frozen.clear()
-        self.dense.clear()
-        destination, durations = source.copy(), []
+        """Time a copy of this many bytes into touched memory, on all ranks at once.
+
+        It overwrites half of each array with the other half, so that it needs no more memory.
+        """
+        arrays, durations = self.frozen + self.dense, []
+        halves = [(array[: len(array) // 2], array[(len(array) + 1) // 2 :]) for array in arrays]
         for _ in range(COPY_REPEAT_COUNT):
             run_barrier()
             start_time = time.perf_counter()
-            np.copyto(destination, source)
-            durations.append(time.perf_counter() - start_time)
+            for destination, source in halves:
+                np.copyto(destination, source)
+            durations.append(2 * (time.perf_counter() - start_time))
         return statistics.median(durations)
 
     def _iterate_chunks(self) -> Iterator[tuple[WordArray, WordArray, bool]]:

@@ -43,6 +43,7 @@ class Cycle:
     local_cycles: Sequence["Cycle"] = ()
     previous_step: int = 0
     """Of the previous checkpoint."""
+    step_count: int = 0
 
     def compute_delay(self, kind: str) -> float:
         busy, quiet = (
@@ -74,9 +75,13 @@ def count_required_samples(samples: Sequence[float]) -> int:
 
 
 def select_measured_commits(log: RunLog) -> list[Event]:
-    """Omit the warm-up, and the final checkpoint, which no step overlaps."""
-    commits = [commit for commit in log.select_events("commit") if not commit["held"]]
+    """Omit the warm-up, and the commits of recoveries and of the end, which no step overlaps."""
+    commits = [commit for commit in log.select_events("commit") if _overlaps_steps(commit)]
     return commits[WARM_UP_CHECKPOINTS:]
+
+
+def _overlaps_steps(commit: Event) -> bool:
+    return not (commit["held"] or commit.get("on_demand"))
 
 
 def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
@@ -113,7 +118,8 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
             (e["generation"], e["step"]) in keys for e in log.select_events("snapshot")
         )
         cycle = Cycle(commit, members[:busy_count], quiet, quiet, seconds, local_count)
-        cycle = replace(cycle, previous_step=commits[index - 1]["step"] if index else 0)
+        previous_step = commits[index - 1]["step"] if index else 0
+        cycle = replace(cycle, previous_step=previous_step, step_count=len(members))
         if count := len(local_keys.intersection(keys[:busy_count])) / SNAPSHOT_PERIODS:
             cycle = replace(cycle, overlapping_count=count, local_cycles=local_cycles)
         cycles.append(cycle)

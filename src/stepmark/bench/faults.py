@@ -12,6 +12,7 @@ from pathlib import Path
 from stepmark.bench.local_run import JobEnded, LocalRun
 from stepmark.bench.settings import BenchSettings, FaultKind
 from stepmark.bench.timing import Fault, append_entry, get_hang_trigger
+from stepmark.protocol.control import NodeStatus
 from stepmark.protocol.process import list_children
 
 END_MARGIN_STEPS = 2
@@ -31,7 +32,7 @@ class FaultInjector:
         self._wake_threads: list[threading.Thread] = []
 
     def inject_faults(self) -> None:
-        if self.settings.fault is FaultKind.NONE:
+        if not self.settings.faults:
             return
         if self.settings.mean_fault_seconds:
             with suppress(JobEnded):
@@ -45,55 +46,75 @@ class FaultInjector:
         """Fault i strikes at a uniformly random point of a checkpoint interval of its own."""
         last_step = self.run.spec.steps - 1
         self.run.close_gate(last_step)
-        for index in range(self.settings.fault_count):
+        for index, kind in enumerate(self.settings.faults * self.settings.fault_count):
             phase = 2 * index + 0.5 + self._random.random()
             step, fraction = divmod(self.first_step + phase * self.interval_steps, 1)
             self.run.wait_for_step(min(int(step), last_step))
             self.run.sleep(fraction * self.settings.step_seconds)
-            self._inject_fault()
+            self._inject_fault(kind)
         self.run.open_gate(last_step)
 
     def _inject_exponentially(self, mean_seconds: float) -> None:
+        """Each fault has a random kind. Notices end when the spares are used up."""
         self.run.wait_for_step(self.first_step)
-        while True:
+        kinds, spare_count = list(self.settings.faults), self.settings.spares
+        while kinds:
             self.run.sleep(self._random.expovariate(1 / mean_seconds))
             if self.run.status.step >= self.run.spec.steps - END_MARGIN_STEPS:
                 return
-            self._inject_fault()
+            self._inject_fault(kind := self._random.choice(kinds))
+            spare_count -= self.settings.fault_ranks * (kind is FaultKind.NOTICE)
+            if spare_count < self.settings.fault_ranks:
+                kinds = [other for other in kinds if other is not FaultKind.NOTICE]
 
-    def _inject_fault(self) -> None:
+    def _inject_fault(self, kind: FaultKind) -> None:
         """Return once a new generation runs, or a stall has ended without one."""
-        run, kind, stall_seconds = self.run, self.settings.fault, self.settings.stall_seconds
-        generation = run.wait_for_step(0).generation
-        rank = None if kind is FaultKind.COORDINATOR else self._random.randrange(run.job.workers)
-        node = run.find_node(lambda node: node.leader if rank is None else node.rank == rank)
-        if rank is not None and kind is FaultKind.HANG:
-            trigger = get_hang_trigger(run.timing_directory, rank)
-            trigger.write_text(str(stall_seconds))
-            run.wait_until(lambda: not _renew_trigger(trigger))  # The rank records the fault.
+        run, generation = self.run, self.run.wait_for_step(0).generation
+        if kind is FaultKind.COORDINATOR:
+            nodes = [run.find_node(lambda node: node.leader)]
         else:
-            fault = Fault(kind.value, time.time(), rank)
-            if kind is FaultKind.KILL_WORKER:
-                os.kill(run.wait_until(lambda: list_children(node.pid))[0], signal.SIGKILL)
-            elif kind is FaultKind.STOP:
-                os.killpg(node.pid, signal.SIGSTOP)
-                self._wake_threads.append(
-                    threading.Thread(target=self._resume_process, args=(node.pid,))
-                )
-                self._wake_threads[-1].start()
-            else:
-                if kind is FaultKind.LOSE_MEMORY:
-                    _erase_buffer_index(node.pid)
-                os.killpg(node.pid, signal.SIGKILL)
-            append_entry(run.timing_directory, fault)
+            ranks = self._random.sample(range(run.job.workers), self.settings.fault_ranks)
+            nodes = list(map(self._find_agent, ranks))
+        if kind is FaultKind.HANG:
+            self._hang_ranks(ranks)
+        else:
+            for node in nodes:
+                fault = Fault(kind.value, time.time(), node.rank)
+                self._signal_node(kind, node.pid)
+                append_entry(run.timing_directory, fault)
+        if kind is FaultKind.NOTICE:
+            run.drain_nodes(nodes)
         if kind in (FaultKind.STOP, FaultKind.HANG):
-            deadline = time.monotonic() + stall_seconds
+            deadline = time.monotonic() + self.settings.stall_seconds
             run.wait_until(
                 lambda: run.status.generation > generation or time.monotonic() > deadline
             )
             run.wait_for_step(0)
         else:
             run.wait_for_step(0, generation + 1)
+
+    def _find_agent(self, rank: int) -> NodeStatus:
+        return self.run.find_node(lambda node: node.rank == rank)
+
+    def _hang_ranks(self, ranks: list[int]) -> None:
+        """Each rank records its own fault."""
+        triggers = [get_hang_trigger(self.run.timing_directory, rank) for rank in ranks]
+        for trigger in triggers:
+            trigger.write_text(str(self.settings.stall_seconds))
+        self.run.wait_until(lambda: not sum(map(_renew_trigger, triggers)))
+
+    def _signal_node(self, kind: FaultKind, pid: int) -> None:
+        if kind is FaultKind.KILL_WORKER:
+            with suppress(ProcessLookupError):  # Another rank's fault may have ended it.
+                os.kill(self.run.wait_until(lambda: list_children(pid))[0], signal.SIGKILL)
+        elif kind is FaultKind.STOP:
+            os.killpg(pid, signal.SIGSTOP)
+            self._wake_threads.append(threading.Thread(target=self._resume_process, args=(pid,)))
+            self._wake_threads[-1].start()
+        elif kind is not FaultKind.NOTICE:
+            if kind is FaultKind.LOSE_MEMORY:
+                _erase_buffer_index(pid)
+            os.killpg(pid, signal.SIGKILL)
 
     def _resume_process(self, pid: int) -> None:
         if not self.run.ended.wait(self.settings.stall_seconds):

@@ -13,11 +13,15 @@ from stepmark.bench.spec import JobSpec, parse_spec
 from stepmark.data.layout import divide_up
 
 GATE_POLL_SECONDS = 0.01
+PROCESS_LOCAL = ("end_time", "generation", "pattern", "restore_time")
 
 
 def train(worker: Worker) -> None:
     call_time = time.time()
-    spec, rank, generation = parse_spec(worker.args), worker.rank, worker.generation
+    spec = parse_spec(worker.args)
+    workload.run_hash_rounds(spec.setup_hash_rounds)
+    setup_end_time = time.time()
+    rank = worker.rank  # A prestarted spare waits here, and a rank's standby in worker.steps.
     directory = timing.get_timing_directory()
     directory.mkdir(parents=True, exist_ok=True)
     pattern = workload.create_exchange_pattern(spec)
@@ -29,7 +33,8 @@ def train(worker: Worker) -> None:
         "total_key": 0,
     }
     loader = create_loader(spec, worker.world_size)
-    batches = worker.steps(state, loader, process_local=["end_time", "pattern"])
+    batches = worker.steps(state, loader, process_local=PROCESS_LOCAL)
+    generation, restore_time = worker.generation, time.time()
     arrays.frozen, arrays.dense = state["frozen"], state["dense"]
     if state["chain"] is None:  # No checkpoint was restored.
         state["chain"] = workload.create_chain(rank)
@@ -41,7 +46,7 @@ def train(worker: Worker) -> None:
         if end_time is None:
             end_time = begin_time
             host, cores = socket.gethostname(), sorted(os.sched_getaffinity(0))
-            fields = (begin_time, call_time, worker.world_size, host, cores, spec)
+            fields = (begin_time, call_time, worker.world_size, host, cores, spec, setup_end_time)
             timing.append_entry(
                 directory, timing.StartTiming(rank, generation, batch.step, *fields)
             )
@@ -52,7 +57,7 @@ def train(worker: Worker) -> None:
         work_digest = workload.run_work(spec)
         work_seconds = time.time() - begin_time
         work_cpu_seconds = time.thread_time() - begin_cpu_seconds
-        _apply_control_files(directory, worker, batch.step, call_time)
+        _apply_control_files(directory, worker, batch.step, restore_time)
 
         chain = workload.extend_chain_with_batch(state["chain"], batch.records, work_digest)
         vector = workload.create_exchange_vector(pattern, *workload.derive_coefficients(chain))
@@ -105,16 +110,16 @@ def create_loader(spec: JobSpec, world_size: int) -> Loader:
     )
 
 
-def _apply_control_files(directory: Path, worker: Worker, step: int, call_time: float) -> None:
+def _apply_control_files(directory: Path, worker: Worker, step: int, start_time: float) -> None:
     """Hang if this rank's trigger exists, and wait while the step's gate does.
 
-    A trigger from before call_time is ignored, so that a replacement does not hang too. During a
+    A trigger from before start_time is ignored, so that a replacement does not hang too. During a
     hang the other ranks pass the gate, because a step that is slow on all ranks has no straggler.
     """
     trigger = timing.get_hang_trigger(directory, worker.rank)
     hang_marker = directory / f"hanging-{worker.generation}"
     while True:
-        if trigger.exists() and trigger.stat().st_mtime > call_time and trigger.stat().st_size:
+        if trigger.exists() and trigger.stat().st_mtime > start_time and trigger.stat().st_size:
             seconds = float(trigger.read_text())
             trigger.rename(hang_marker)
             timing.append_entry(directory, timing.Fault("hang", time.time(), worker.rank))

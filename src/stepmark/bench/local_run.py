@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from stepmark.bench.pinning import CorePlan
 from stepmark.bench.spec import TARGET, JobSpec, format_spec
 from stepmark.bench.timing import DIRECTORY_VARIABLE, get_gate_path
-from stepmark.errors import StepmarkError
+from stepmark.errors import StepmarkError, UsageError
 from stepmark.launch.launcher import run_launch
 from stepmark.launch.plan import LaunchPlan, plan_local_cluster
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.control import JobStatus, NodeStatus
+from stepmark.protocol.control import Command, JobStatus, NodeStatus
 from stepmark.protocol.process import read_stat_fields
 from stepmark.reader.client import ControlClient
 from stepmark.reader.job import Job
@@ -112,6 +112,22 @@ class LocalRun:
                 return next(filter(condition, status.nodes), None) if status else None
 
             return self.wait_until(find)
+
+    def drain_nodes(self, nodes: list[NodeStatus]) -> None:
+        """Give notice to nodes, and return once the job needs nothing of them."""
+        commands = [Command("drain", machine=node.machine, is_forced=True) for node in nodes]
+        with closing(self._create_client()) as client:
+
+            def are_drained() -> bool:
+                if get_gate_path(self.timing_directory, self.status.step).exists():
+                    raise UsageError(
+                        f"a notice needs steps after it, but the job has reached the last of its "
+                        f"{self.spec.steps}: raise --steps or --checkpoint-steps"
+                    )
+                status = client.get_status(include_nodes=False, commands=commands)
+                return bool(status and all(node.machine in status.drained for node in nodes))
+
+            self.wait_until(are_drained)
 
     def close_gate(self, step: int) -> None:
         """Make every rank wait in step, so that the job cannot outrun a fault."""

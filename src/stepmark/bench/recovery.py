@@ -33,7 +33,8 @@ def describe_fault(log: RunLog, periods: list[Period], fault: Fault) -> dict[str
     return result | {
         "recovery_seconds": resume_time - fault.time,
         "lost_seconds": resume_time - max(first_times, default=fault.time),
-        "from_memory": any(commit.get("on_demand") for commit in commits),
+        "from_memory": any(c.get("on_demand") and not c.get("adopted") for c in commits),
+        "finish_seconds": sum(c["commit_latency_seconds"] for c in commits if c.get("adopted")),
         "detection_seconds": failure and failure["time"] - fault.time,
         "cause": failure and failure["cause"],
         "function_call_seconds": max(start.call_time for start in starts) - fault.time,

@@ -18,6 +18,7 @@ from stepmark.bench.cost import (
     select_measured_commits,
     select_quiet_periods,
 )
+from stepmark.bench.interruptions import describe_interruptions, summarize_interruptions
 from stepmark.bench.lost_time import WARM_UP_STEPS, Report, observe_lost_time, project_lost_time
 from stepmark.bench.model import compute_expected_output, describe_difference
 from stepmark.bench.recovery import describe_fault, group_starts
@@ -35,6 +36,15 @@ def create_report(
     """start_time is when the processes were started. A figure without data is None."""
     spec, world_size = log.starts[0].spec, log.starts[0].world_size
     difference = describe_difference(output, compute_expected_output(spec, world_size))
+    verdict = {"correct": difference is None, "difference": difference}
+    return verdict | summarize_log(log, seconds_between_failures, start_time)
+
+
+def summarize_log(
+    log: RunLog, seconds_between_failures: float, start_time: float | None = None
+) -> Report:
+    """Return the figures of any job that writes timing files."""
+    spec, world_size = log.starts[0].spec, log.starts[0].world_size
     generations, periods = group_starts(log), log.compute_periods()
     cycles = find_cycles(log, periods)
     steps = _summarize_steps(log, periods, cycles)
@@ -43,10 +53,10 @@ def create_report(
         or _is_oversubscribed(generations[0])
         or (steps["without_checkpoints"] and steps["work_cpu_share"] < MINIMUM_CPU_SHARE)
     )
+    faults = [describe_fault(log, periods, fault) for fault in log.faults]
+    interruptions = describe_interruptions(log, faults, steps["mean_seconds"] or 0.0)
     report: Report = {
         "label": "control-plane" if is_control_plane else "measured",
-        "correct": difference is None,
-        "difference": difference,
         "workers": world_size,
         "ranks_observed": len({step.rank for step in log.steps}),
         "job": msgspec.to_builtins(spec),
@@ -60,7 +70,9 @@ def create_report(
         "checkpoint_cost": summarize_cost(cycles),
         "snapshot_cost": summarize_cost(find_local_cycles(log, periods)),
         "step_time_to_median_work": _compare_with_median_work(log, periods),
-        "faults": [describe_fault(log, periods, fault) for fault in log.faults],
+        "faults": faults,
+        "interruptions": interruptions,
+        "interruptions_by_kind": summarize_interruptions(interruptions),
         "peak_slot_memory_bytes": max(
             (step.peak_rss_bytes + step.agent_peak_bytes for step in log.steps), default=None
         ),
@@ -69,8 +81,8 @@ def create_report(
         "observed_lost_time": None,
     }
     if cycles and not is_control_plane:
-        report["projected_lost_time"] = project_lost_time(report, seconds_between_failures)
         report["observed_lost_time"] = observe_lost_time(report, periods, cycles)
+        report["projected_lost_time"] = project_lost_time(report, seconds_between_failures)
     return report
 
 
@@ -85,6 +97,11 @@ def round_metrics(value: Any) -> Any:
 def _compute_median(values: Iterable[float]) -> float | None:
     values = list(values)
     return statistics.median(values) if values else None
+
+
+def _compute_mean(values: Iterable[float]) -> float | None:
+    values = list(values)
+    return statistics.fmean(values) if values else None
 
 
 def _is_oversubscribed(starts: list[StartTiming]) -> bool:
@@ -111,6 +128,7 @@ def _summarize_steps(log: RunLog, periods: list[Period], cycles: list[Cycle]) ->
         "samples": len(selected),
         "without_checkpoints": is_quiet,
         "seconds": _compute_median(period.seconds for period in selected),
+        "mean_seconds": _compute_mean(period.seconds for period in selected),
         "work_seconds": _compute_median(step.work_seconds for step in steps),
         "work_cpu_share": _compute_median(
             step.work_cpu_seconds / max(step.work_seconds, 1e-9) for step in steps
@@ -146,6 +164,9 @@ def _summarize_checkpoints(log: RunLog) -> Report:
     pause, copy = compute_median("pause_seconds"), _compute_median(c.seconds for c in log.copies)
     part_bytes, sent_bytes = compute_median("part_bytes"), compute_median("sent_bytes")
     latencies = [commit["commit_latency_seconds"] for commit in commits]
+    # Ranks wait for a held commit too, and it sends every byte, so it bounds a finishing one.
+    finished = [commit for commit in all_commits if commit.get("adopted")]
+    finished = finished or [commit for commit in all_commits if commit["held"]]
     return {
         "pause": {
             "median_seconds": pause,
@@ -161,7 +182,13 @@ def _summarize_checkpoints(log: RunLog) -> Report:
         "commit_latency": {
             "samples": len(latencies),
             "median_seconds": _compute_median(latencies),
+            "mean_seconds": _compute_mean(latencies),
             "max_seconds": max(latencies, default=None),
+            "part_durable_seconds": _compute_mean(
+                commit.get("mean_part_durable_seconds") or commit["commit_latency_seconds"]
+                for commit in commits
+            ),
+            "finish_seconds": _compute_mean(c["commit_latency_seconds"] for c in finished),
         },
         "bytes": {
             "state_per_checkpoint": part_bytes,

@@ -40,7 +40,7 @@ def run_benchmark(
     # Exponentially timed faults follow the warm-up; the others follow the measured checkpoints.
     measured_count = 0 if settings.mean_fault_seconds else settings.checkpoint_count
     first_fault_step = (1 + WARM_UP_CHECKPOINTS + measured_count) * interval_steps
-    fault_count = 0 if settings.fault is FaultKind.NONE else settings.fault_count
+    fault_count = len(settings.faults) * settings.fault_count
     steps = settings.steps or first_fault_step + 2 * fault_count * interval_steps
     if settings.bare_loop:
         steps = interval_steps = settings.steps or DEFAULT_BARE_LOOP_STEPS
@@ -67,7 +67,7 @@ def run_benchmark(
 
 def _check_settings(job: JobConfig, settings: BenchSettings) -> None:
     has_interval = bool(job.checkpoint_steps or job.checkpoint_seconds)
-    has_fault = settings.fault is not FaultKind.NONE
+    has_fault = bool(settings.faults)
     if settings.bare_loop and (has_fault or has_interval or settings.automatic_interval):
         raise UsageError("--bare-loop excludes --fault and every checkpoint interval")
     if settings.bare_loop and settings.steps and settings.steps <= WARM_UP_STEPS:
@@ -76,11 +76,21 @@ def _check_settings(job: JobConfig, settings: BenchSettings) -> None:
         raise UsageError("--automatic-interval needs --steps, and excludes a fixed interval")
     if settings.mean_fault_seconds and not (has_fault and settings.steps):
         raise UsageError("--mean-fault-seconds needs --fault and --steps")
+    if settings.fault_ranks > job.workers:
+        raise UsageError(f"--fault-ranks {settings.fault_ranks} exceeds --workers {job.workers}")
+    notice_count = settings.faults.count(FaultKind.NOTICE) * settings.fault_count
+    if (spare_count := notice_count * settings.fault_ranks) > settings.spares:
+        raise UsageError(
+            f"each notice uses up a spare, so these faults need --spares {spare_count}, "
+            f"got {settings.spares}"
+        )
     if settings.control_plane_sleep and settings.hash_rounds is not None:
         raise UsageError("--control-plane-sleep and --hash-rounds exclude each other")
 
 
 def _set_work(spec: JobSpec, settings: BenchSettings) -> JobSpec:
+    if settings.setup_seconds:
+        spec = replace(spec, setup_hash_rounds=calibrate_hash_rounds(settings.setup_seconds))
     if settings.control_plane_sleep:
         return replace(spec, hash_rounds=0, control_plane_sleep_seconds=settings.step_seconds)
     round_count = settings.hash_rounds or calibrate_hash_rounds(settings.step_seconds)

@@ -9,6 +9,7 @@ class FaultKind(enum.Enum):
     KILL = "kill"
     KILL_WORKER = "kill-worker"
     LOSE_MEMORY = "lose-memory"
+    NOTICE = "notice"
     STOP = "stop"
     HANG = "hang"
     COORDINATOR = "coordinator"
@@ -19,6 +20,7 @@ class BenchSettings:
     """docs/benchmark.md describes the options that set these fields."""
 
     step_seconds: float
+    setup_seconds: float
     steps: int | None
     hash_rounds: int | None
     control_plane_sleep: bool
@@ -30,7 +32,9 @@ class BenchSettings:
     cores_per_worker: int
     storage_cores: int
     first_core: int
-    fault: FaultKind
+    faults: tuple[FaultKind, ...]
+    """Without NONE."""
     fault_count: int
+    fault_ranks: int
     mean_fault_seconds: float | None
     stall_seconds: float

@@ -21,6 +21,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     arrays: int = 300
     frozen_fraction: float = 0.0
     hash_rounds: int = 5000
+    setup_hash_rounds: int = 0
     control_plane_sleep_seconds: float = 0.0
     exchange_mb: float = 1.0
     records: int = 9_000_000_000
@@ -38,6 +39,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
             "arrays": (1, 10**6),
             "frozen_fraction": (0, 1),
             "hash_rounds": (0, 10**9),
+            "setup_hash_rounds": (0, 10**9),
             "control_plane_sleep_seconds": (0, 3600),
             "exchange_mb": (0.000004, 1000),
             "records": (1, 2**40),

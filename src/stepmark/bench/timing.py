@@ -26,6 +26,8 @@ class StartTiming(msgspec.Struct, frozen=True, tag="start"):
     host: str
     cores: list[int]
     spec: JobSpec
+    setup_end_time: float = 0.0
+    """When the rank-independent set-up ended, which with --prestart may precede the fault."""
 
 
 class Step(msgspec.Struct, frozen=True, tag="step"):

@@ -70,6 +70,15 @@ def create_spec(
 
 def create_settings(
     step_seconds: Annotated[float, create_positive_option("CPU time of a step's work.")] = 2.0,
+    setup_seconds: Annotated[
+        float,
+        Option(
+            min=0,
+            max=3600,
+            help="CPU time of rank-independent work before the loop.",
+            rich_help_panel=WORKLOAD,
+        ),
+    ] = 0.0,
     steps: Annotated[
         int | None, Option(min=1, help="Default: enough for the checkpoints and the faults.")
     ] = None,
@@ -142,9 +151,15 @@ def create_settings(
     first_core: Annotated[
         int, Option(min=0, help="The lowest core to use.", rich_help_panel=MEASUREMENT)
     ] = 0,
-    fault: Annotated[FaultKind, Option(help="The kind of fault to inject.")] = FaultKind.NONE,
+    faults: Annotated[
+        list[FaultKind] | None, Option("--fault", help="A kind of fault to inject. Repeatable.")
+    ] = None,
     fault_count: Annotated[
-        int, Option(min=1, help="Number of faults.", rich_help_panel=INJECTED_FAULTS)
+        int, Option(min=1, help="Faults of each kind.", rich_help_panel=INJECTED_FAULTS)
+    ] = 1,
+    fault_ranks: Annotated[
+        int,
+        Option(min=1, help="Ranks that a fault strikes at once.", rich_help_panel=INJECTED_FAULTS),
     ] = 1,
     mean_fault_seconds: Annotated[
         float | None,
@@ -154,7 +169,9 @@ def create_settings(
         float, create_positive_option("Length of a stop or a hang.", INJECTED_FAULTS)
     ] = 40.0,
 ) -> BenchSettings:
-    return BenchSettings(**locals())
+    options = dict(locals())
+    options["faults"] = tuple(kind for kind in faults or () if kind is not FaultKind.NONE)
+    return BenchSettings(**options)
 
 
 @use_options(spec=create_spec, settings=create_settings, job=create_job_config)
