@@ -158,6 +158,17 @@ def test_loss_of_another_machine_during_the_adoption(rank, expected_step):
     assert list_restart_steps(cluster) == [expected_step]
 
 
+def test_rank_that_is_lost_while_it_uploads_again_is_rewritten_in_the_same_try():
+    cluster = start_cluster(workers=4, storage_nodes=7, colocated=True)
+    agent = find_agent(cluster, 2)
+    agent.transfers.upload_seconds = 2.0
+    lose_machines(cluster, 3)
+    cluster.run_until(lambda: agent.machine.buffers.running_upload)
+    cluster.crash_node(agent)
+    assert list_restart_steps(cluster) == [UPLOAD_STEP]
+    assert cluster.list_events("abort") == []
+
+
 @pytest.mark.parametrize("rank", [1, 2])
 def test_corrupt_fragment_is_found_and_replaced(rank):
     cluster = start_cluster()

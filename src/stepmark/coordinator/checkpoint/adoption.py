@@ -43,7 +43,9 @@ class Adoption:
         self.source = source
         self.snapshots: LocalSet = {}
         self.stored_ranks: frozenset[int] = frozenset(source.reports)
-        """They upload nothing. A rank never returns to this set."""
+        """They upload nothing."""
+        self.lost_ranks: list[int] = []
+        """They stay here if their agent returns, because it could upload under the same keys."""
         self.rewrites: dict[int, Rewrite] = {}
         """By the process id of the agent."""
         self.restores: dict[int, Restore] = {}
@@ -61,10 +63,6 @@ class Adoption:
 
     def list_open_attempts(self) -> list[int]:
         return self._attempt_numbers
-
-    def list_lost_ranks(self) -> list[int]:
-        held_ranks = {local.rank for local in self.snapshots.values()}
-        return [rank for rank in range(self.source.world_size) if rank not in held_ranks]
 
     def plan_sources(self, record: ControlRecord, storage: StorageMap) -> None:
         """Choose where each rank's part comes from. Raises AttemptFailed if one has no source."""
@@ -86,20 +84,19 @@ class Adoption:
                 or not (self._may_reuse and storage.may_reuse(stored))
             ]
 
-        lost_ranks = self.list_lost_ranks()
-        for rank in lost_ranks:
+        survivors = {local.rank for local in snapshots.values()}.difference(self.lost_ranks)
+        self.lost_ranks = [rank for rank in range(source.world_size) if rank not in survivors]
+        for rank in self.lost_ranks:
             if rank not in source.reports:
                 raise AttemptFailed(f"the part of rank {rank} was not stored in time")
-            if rank not in self.stored_ranks:
-                raise AttemptFailed(f"the snapshot of rank {rank} is lost")
             for stored in list_weak_objects(rank):
                 if stored.key in self._replacements:
                     continue
                 if storage.get_reported_redundancy(stored) < 0:
                     raise AttemptFailed(f"the part of rank {rank} is on unavailable storage nodes")
                 self._weak_objects[stored.key] = stored
-        survivors = self.stored_ranks.difference(lost_ranks)
-        self.stored_ranks -= set(filter(list_weak_objects, survivors))
+        intact_ranks = (r for r in self.stored_ranks & survivors if not list_weak_objects(r))
+        self.stored_ranks = frozenset((*self.lost_ranks, *intact_ranks))
         self._stored_reports = {}
 
     def estimate_seconds(self) -> float:
@@ -202,7 +199,7 @@ class Adoption:
         prepared = [r.upload.prepared for r in reports if r.upload and r.upload.prepared]
         shared = collect_shares(prepared) if len(prepared) == len(reports) else ()
         restores = {}
-        for rank in self.list_lost_ranks():
+        for rank in self.lost_ranks:
             report = reports[rank]
             assert report.upload
             part = create_part(report.upload.snapshot, self._get_part(rank), report.reference)

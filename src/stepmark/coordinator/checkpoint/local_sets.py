@@ -216,7 +216,7 @@ class SetCommit(Committer):
         context.log_event(
             "adoption",
             step=source.step,
-            lost_ranks=adoption.list_lost_ranks(),
+            lost_ranks=adoption.lost_ranks,
             upload_count=source.world_size - len(adoption.stored_ranks),
             saved_seconds=source.saved_seconds,
         )
