@@ -14,6 +14,7 @@ code. T is `--failure-timeout`, 5 s by default. After SIGTERM, a launcher exits 
 | The agents' imports | `waiting` after 12 T, and the agent's deadline |
 | The next attempt at a failed step | Its delay, shown as `waiting` |
 | The local snapshots of a restarting agent; their commit | 4 T; 4 T or the duration of the steps that they save |
+| An adoption, with its rewrites and its second try | 4 T or the duration of the steps that it saves |
 | A silent agent | T, or the stall timeout if its kernel answers |
 | A rank that does not join | 4 T |
 | A restore | `waiting` while a download fails. After 4 T the rank moves to a spare, if its part is readable. |

@@ -153,7 +153,10 @@ class SetCommit(Committer):
             if sum(local.step <= milestone for local in snapshots.values()) == worker_count
         ]
         if complete and can_store:
-            self.snapshots, self._open_attempt, self._adoption_count = complete[-1], None, 0
+            self._open_attempt, self._adoption_count = None, 0
+            if record.index.adopted_attempt:  # The upload may need the space of its fragments.
+                return
+            self.snapshots = complete[-1]
             newest, members = record.get_newest_checkpoint(), list(complete[-1].values())
             step_count = members[0].step - (newest.step if newest else 0)
             saved_seconds = step_count * statistics.median(local.work_seconds for local in members)
