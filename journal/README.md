@@ -34,6 +34,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [delta-uploads.md](delta-uploads.md) | Not sending unchanged blocks |
 | [shared-content.md](shared-content.md) | Storing the bytes that ranks have in common once |
 | [requested-checkpoints.md](requested-checkpoints.md) | Checkpoints that fall due during an upload |
+| [hedged-restores.md](hedged-restores.md) | Downloads on suspicion, and intervals from the first failure on |
 | [prestart.md](prestart.md) | Running the job's set-up before its generation |
 | [local-snapshots.md](local-snapshots.md) | Snapshots in memory between checkpoints |
 | [background-archive.md](background-archive.md) | Milestones, and archiving in the background |

@@ -540,6 +540,14 @@ Not yet read by a model that did not write the change.
 |---|---|---|
 | `test_file_that_changes_after_an_early_read_is_reported` | Replaced by `tests/unit/worker/test_early_reads.py` | The edits now come from outside the traced process. Its expected failure passes. A file that the set-up has read and written now counts if it changes afterwards. |
 
+## Intervals from the first failure on
+
+Not yet read by a model that did not write the change.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_interval_follows_a_burst_of_failures_and_recovers` | Two expected intervals are shorter, and three cases are new | The estimator has changed on purpose. The values are still exact, and one case still returns to the configured rate. |
+
 ## Other platforms
 
 Not yet read by a model that did not write the change.

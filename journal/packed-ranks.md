@@ -11,7 +11,7 @@ nothing in the worker, the exchange or the checkpoints changes. [The protocol](.
 | Whose peak must fit? | That of the ranks on the machine | The prototype used the largest rank's for all. With states of 1.3 GB on average and up to 2.5 GB, hardly any machine would qualify. |
 | Who knows a lost rank's peak? | The record, from each commit | The coordinators' memory: a new coordinator has never heard of that rank. A guess from the other ranks could overcommit. |
 | What shares memory? | Pools, named by the boot id and the cgroup's inode | The host name: pods on one node have different names, and share its memory. |
-| When does an extra agent start? | When a machine is suspected | Always keeping idle ones would hide the import after a kill too, but holds memory in every job without spares. It was not built. |
+| When does an extra agent start? | When a machine is suspected, and in advance if the import takes 2 s of CPU time | Idle ones in every job would hold memory for no gain. The idle ones were tested only in the simulator, and the measurements below precede them. |
 | When do ranks move back? | At once for all, or after 20 recovery times for some | At each join: every move restarts all ranks, and a step is as slow as long as one machine has two. |
 | Which port? | The next consecutive one, or else any | Always any: a firewall that allows only the documented range would break the job. |
 

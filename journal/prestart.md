@@ -98,10 +98,12 @@ hook was not measured.
 | Compiling in the first step | 27, 22 | 270, 149 |
 | Filling the cache at module level | 10, 35 | 3.8, 9.3 |
 
+In one process on one core of a less loaded machine, the first forward and backward pass took 2.9 and 2.7 s with a warm disk cache,
+and 0.26 and 0.46 s after the recipe. So the recipe beats a warm cache. The stalls above were not measured again.
+
 The recipe is at module level because the compiler starts programs, at which a prestarted spare waits for its rank.
 
 ## Not built
 
-- The leader does not prefer a spare whose set-up has ended.
 - A spare that is downloading a suspected rank's part still waits for the assignment at its first read of the rank.
 - A changed file is found only at the recovery, although the process could have been replaced earlier.

@@ -4,11 +4,13 @@ import pytest
 
 from stepmark.coordinator.scheduling.packing import LAUNCH_JOIN_TIMEOUTS
 from stepmark.protocol.control import Command
+from stepmark.protocol.worker import WorkerLoaded
+from tests.simulation import agent_node, worker_model
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings, StepError
 from tests.simulation.fleet_faults import FLEET_FAULT_KINDS
 from tests.simulation.notice_faults import send_notice
 from tests.simulation.packing_model import RANK_BYTES, PackingModel
-from tests.simulation.random_faults import FLEET_SEEDS
+from tests.simulation.random_faults import FLEET_SEEDS, PACKING_SEEDS
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     find_agent,
@@ -238,3 +240,54 @@ def test_job_waits_for_machines_after_a_notice_that_leaves_too_little_memory():
     send_notice(cluster, cluster.hosts[5])
     cluster.run_until(lambda: len(cluster.hosts) == 5)
     assert cluster.checker.newest.outcome is None
+
+
+@pytest.fixture
+def slow_import(monkeypatch):
+    loaded = WorkerLoaded(worker_model.LOADED.environment, load_seconds=4.0)
+    for module in (agent_node, worker_model):
+        monkeypatch.setattr(module, "LOADED", loaded)
+
+
+@pytest.mark.parametrize("lost_index", [0, 3])
+def test_lost_rank_goes_to_an_agent_that_has_imported_the_job(slow_import, lost_index):
+    cluster, model = start_packing_cluster()
+    run_further_steps(cluster)
+    hosts = cluster.list_hosts("agent")
+    assert list(model.extra_hosts) == hosts[:2]
+    idle = [extra.processes["agent"] for extra in model.extra_hosts.values()]
+    cluster.destroy_host(hosts[lost_index])
+    run_further_steps(cluster)
+    assert find_agent(cluster, lost_index) in idle
+    cluster.run_to_end()
+
+
+def test_restarted_agent_is_awaited_although_an_idle_agent_is_ready(slow_import):
+    cluster, model = start_packing_cluster(colocated=True)
+    run_further_steps(cluster)
+    assert model.extra_hosts
+    agent = find_agent(cluster, 3)
+    cluster.crash_node(agent)
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    cluster.start(agent.host)
+    run_further_steps(cluster)
+    assert find_agent(cluster, 3).host is agent.host
+    assert len(cluster.list_events("assignment")) == 2
+
+
+def test_idle_agents_end_when_a_spare_joins_or_the_memory_shrinks(slow_import):
+    cluster, model = start_packing_cluster()
+    run_further_steps(cluster)
+    first, second = model.extra_hosts
+    model.memory_bytes[first.name] = 2 * RANK_BYTES - 1
+    run_further_steps(cluster)
+    assert list(model.extra_hosts) == [second]
+    cluster.add_hosts([("agent",)])
+    run_further_steps(cluster)
+    assert not model.extra_hosts
+    assert len(cluster.list_events("assignment")) == 1
+
+
+@pytest.mark.parametrize("seed", PACKING_SEEDS[:8])
+def test_random_faults_with_idle_agents(slow_import, seed):
+    run_seed(seed)

@@ -140,3 +140,18 @@ def test_invariant_detects_a_standby_that_gets_another_rank():
         pytest.raises(Violation, match="got rank"),
     ):
         swap_ranks(cluster)
+
+
+@pytest.mark.parametrize("interrupt", [destroy_machine, drain_machine])
+def test_rank_goes_to_the_spare_whose_setup_has_ended(interrupt):
+    options = {"prestart": True, "trial_restore_seconds": None}
+    settings = Settings(spares=2, step_count=400, setup_seconds=SETUP_SECONDS, options=options)
+    cluster = Cluster(settings)
+    cluster.prestart_model.draw_fault = lambda _: None
+    cluster.run_for(2.5 * SETUP_SECONDS)
+    spares = [n for n in cluster.list_nodes("agent") if not n.machine.directive.assignment]
+    cluster.crash_node(spares[0])
+    cluster.start(spares[0].host)
+    cluster.run_for(SETUP_SECONDS / 10)
+    assert measure_stall(cluster, interrupt) < SETUP_SECONDS / 2
+    assert find_agent(cluster, 1) is spares[1]

@@ -10,6 +10,7 @@ from stepmark.coordinator.recovery.blocked_restores import BlockedRestores
 from stepmark.coordinator.recovery.failures import FailureDetector, FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.stalled_stop import StalledStopDetector
 from stepmark.coordinator.recovery.stopped_agents import StoppedAgents
+from stepmark.coordinator.scheduling.hedging import Hedging
 from stepmark.coordinator.scheduling.requirements import find_refusals
 from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
 from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport, Assignment
@@ -20,7 +21,6 @@ from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord, ObjectKey
 
 PROGRESS_EVENT_SECONDS = 5.0
-SUSPICION_HEARTBEATS = 2.5
 SCAN_SECONDS_PER_RANK = 50e-6
 """The ticks of a commit follow each other quickly, and need not all examine every running rank."""
 
@@ -53,6 +53,7 @@ class RankGroup:
         )
         self.trial = TrialRestore(context.config, record)
         self.stopped_agents = StoppedAgents(context, assignments)
+        self.hedging = Hedging(context, now, assignments)
         self.blocked_restores = BlockedRestores(context.config.failure_timeout, history)
         self.reports: list[AgentReport] = []
         """By rank."""
@@ -71,8 +72,6 @@ class RankGroup:
         self._start_time = self._event_time = self._scan_time = now
         self._stalled_stop = StalledStopDetector(context.config, self._start_step)
         self._accepted_revision = -1
-        self._preloads: dict[int, int] = {}
-        self._silent_agents: list[int] = []
         self._interruption_time: float | None = None
 
     def has_lost_agent(self) -> bool:
@@ -92,6 +91,7 @@ class RankGroup:
         if not self.is_scanned:
             return None
         self._scan_time = now
+        self.hedging.scan_agents(now)
         if (revision := self._context.registry.agent_revision) != self._accepted_revision:
             for process_id, refusal in find_refusals(self.reports, self.requirements).items():
                 return FailureDiagnosis("unfit", (self.assignments[process_id].rank,), refusal)
@@ -130,22 +130,6 @@ class RankGroup:
         rollback_seconds = now - self.checkpoints.boundary_time + self._history.recovery_seconds
         stopped = self.stopped_agents
         return stopped.choose_awaited_agents(now, rollback_seconds) if self.is_running else []
-
-    def list_silent_agents(self, now: float) -> list[int]:
-        """Return the ranks' agents that were suspected at the last scan."""
-        if self.is_scanned:
-            limit, registry = self._get_suspicion_seconds(), self._context.registry
-            keys = self.assignments if registry.get_longest_silence_seconds(now) > limit else ()
-            self._silent_agents = [
-                key
-                for key in keys
-                if key in registry.agents and registry.get_silence_seconds(now, key) > limit
-            ]
-        return self._silent_agents
-
-    def _get_suspicion_seconds(self) -> float:
-        config = self._context.config
-        return max(SUSPICION_HEARTBEATS * config.heartbeat_seconds, config.failure_timeout / 4)
 
     def list_lagging_ranks(self) -> tuple[int, ...]:
         return tuple(sorted({*self.detector.lagging_ranks, *self.stopped_agents.ranks}))
@@ -268,27 +252,9 @@ class RankGroup:
         """Return the rank whose part each agent must load. Spares preload suspected ranks."""
         if not self.is_running:
             return {key: assignment.rank for key, assignment in self.assignments.items()}
-        registry = self._context.registry
-        if not spares:
-            return {}
-        if not self.is_scanned:
-            return {key: rank for key, rank in self._preloads.items() if key in spares}
-        limit = self._get_suspicion_seconds()
-        suspects = set(self.detector.suspected_ranks).union(
-            self.assignments[key].rank for key in self.list_silent_agents(now)
-        )
-        kept = {
-            key: rank for key, rank in self._preloads.items() if rank in suspects and key in spares
-        }
-        idle = [
-            key
-            for key in spares
-            if key not in kept
-            and registry.agents[key].worker_is_ready
-            and registry.get_silence_seconds(now, key) <= limit
-        ]
-        self._preloads = kept | dict(zip(idle, sorted(suspects - set(kept.values())), strict=False))
-        return self._preloads
+        if self.is_scanned and spares:
+            self.hedging.plan_preloads(now, spares, self.detector.suspected_ranks)
+        return {key: rank for key, rank in self.hedging.preloads.items() if key in spares}
 
     def _observe_progress(self, now: float) -> None:
         activities = {report.progress.activity for report in self.reports}

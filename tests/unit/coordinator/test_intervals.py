@@ -42,10 +42,13 @@ def test_commit_that_waited_for_a_long_step_keeps_the_interval_within_its_limit(
 @pytest.mark.parametrize(
     ("times", "running_seconds", "costs", "expected"),
     [
-        ((12, 24), 24, CheckpointCosts(0.026), 23.7),
+        ((), 24, CheckpointCosts(0.026), 23.7),
+        ((12,), 12, CheckpointCosts(0.026), 16.8),  # sqrt(2 * 0.026 * (10_800 + 12) / 2)
+        ((12, 24), 24, CheckpointCosts(0.026), 13.7),
         ((12, 24, 36), 36, CheckpointCosts(0.026), 1.0),
         ((12, 24, 36), 3612, CheckpointCosts(0.026), 9.7),
-        ((12, 24, 36), 30_000, CheckpointCosts(0.026), 23.7),
+        ((12, 24, 36), 30_000, CheckpointCosts(0.026), 23.0),
+        ((12, 24, 36), 40_000, CheckpointCosts(0.026), 23.7),
         ((9_000, 50_000, 50_012, 50_024), 50_024, CheckpointCosts(0.026), 1.0),
         ((12, 24, 36), 36, CheckpointCosts(1.0, latency_seconds=5.0), 3.5),
     ],

@@ -50,6 +50,16 @@ def estimate_seconds_between_failures(log: FailureLog) -> float:
     )
 
 
+def estimate_mean_gap(config: JobConfig, log: FailureLog) -> float:
+    """Return the seconds between failures to plan for, from the first failure on.
+
+    The configured value counts as one observed gap. See journal/hedged-restores.md.
+    """
+    configured = config.seconds_between_failures
+    posterior = (configured + log.running_seconds) / (1 + len(log.interruption_times))
+    return min(configured, posterior, estimate_seconds_between_failures(log))
+
+
 def choose_intervals(config: JobConfig, record: ControlRecord, costs: CheckpointCosts) -> Intervals:
     if config.checkpoint_steps or config.checkpoint_seconds:
         return Intervals(config.checkpoint_seconds, config.snapshot_seconds)
@@ -57,9 +67,9 @@ def choose_intervals(config: JobConfig, record: ControlRecord, costs: Checkpoint
         return Intervals(0.0, None)  # The first checkpoint measures the cost.
     cost, local_cost, latency = costs
     share, local_seconds = estimate_machine_loss_share(record), config.snapshot_seconds
-    observed_seconds = estimate_seconds_between_failures(record.diagnostics.failure_log)
-    if observed_seconds < config.seconds_between_failures:
-        config = replace(config, seconds_between_failures=observed_seconds)
+    observed_seconds = estimate_seconds_between_failures(log := record.diagnostics.failure_log)
+    if (mean_seconds := estimate_mean_gap(config, log)) < config.seconds_between_failures:
+        config = replace(config, seconds_between_failures=mean_seconds)
     # A checkpoint must commit before the next failure, whatever it costs.
     max_seconds = min(MAX_CHECKPOINT_SECONDS, max(observed_seconds - latency, cost) / 2)
     min_seconds = LATENCY_FACTOR * latency

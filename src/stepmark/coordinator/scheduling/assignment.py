@@ -52,8 +52,8 @@ def assign_ranks(
 
     A rank stays with the agent that holds its part, unless a spare would start sooner or the
     agent is on one of busy_machines. Of those, the first is avoided most. A vacant rank goes to
-    the spare whose machine has failed least, and then to the fastest. An extra agent is the
-    last choice, and a quarantined machine the one before.
+    the spare whose machine has failed least, then to one whose set-up has ended, and then to the
+    fastest. An extra agent is the last choice, and a quarantined machine the one before.
     """
     health = health or MachineHealth()
     ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
@@ -83,6 +83,7 @@ def assign_ranks(
         agents,
         key=lambda r: (
             penalties[r.info.process_id],
+            has_unfinished_setup(r),
             get_slowness(r.info.machine),
             get_natural_order(r.info.name),
         ),
@@ -118,6 +119,11 @@ def assign_ranks(
     order = list(dict.fromkeys(connected + order))
     _displace_ranks(order, world_size, machines, health)
     return order[:world_size]
+
+
+def has_unfinished_setup(report: AgentReport) -> bool:
+    """Whether it is a spare that --prestart has yet to prepare."""
+    return report.last_rank is None and report.prestart.is_enabled and not report.prestart.is_ready
 
 
 def apply_moves(agents: Collection[AgentReport], moves: Collection[Move]) -> list[AgentReport]:

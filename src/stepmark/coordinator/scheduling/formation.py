@@ -11,6 +11,7 @@ from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import MachineHealth, apply_moves, assign_ranks
 from stepmark.coordinator.scheduling.file_lists import record_file_lists
+from stepmark.coordinator.scheduling.idle_agents import IdleAgents
 from stepmark.coordinator.scheduling.launches import is_recovery, list_accepted_changes
 from stepmark.coordinator.scheduling.packing import Packing, create_placeholders
 from stepmark.coordinator.scheduling.rank_fitting import RankPlacement
@@ -49,6 +50,7 @@ class GroupFormation:
     ) -> None:
         self.message = ""
         self.packing = Packing(context)
+        self._idle_agents = IdleAgents(context, self.packing)
         self._context = context
         self._history = history
         self._recorder = recorder
@@ -82,6 +84,7 @@ class GroupFormation:
             return {}
         candidates = self._find_candidates(record, excluded)
         agents, requirements, refusals, usable, quarantines = candidates
+        usable = self.packing.omit_needless_agents(record, usable, excluded)
         eligible_agents = [report for report in usable if report.environment is not None]
         if len(eligible_agents) < record.world_size:
             self._describe_missing_agents(now, record, agents, refusals)
@@ -147,6 +150,7 @@ class GroupFormation:
     ) -> dict[int, int]:
         """Return the rank that assign() is likely to give each agent that replaces another."""
         usable = self._find_candidates(record, excluded).usable
+        usable = self.packing.omit_needless_agents(record, usable, excluded)
         new = {report.info.process_id for report in usable if report.last_rank is None}
         if len(usable) < record.world_size or len(new) == len(usable):  # Or a cold start.
             return {}
@@ -157,16 +161,25 @@ class GroupFormation:
         self, now: float, record: ControlRecord, group: RankGroup | None, draining: Collection[int]
     ) -> None:
         """They start as soon as a rank's agent is suspected, which hides the job's import."""
-        leaving = {*draining, *(group.list_silent_agents(now) if group else ())}
+        leaving = {*draining, *(group.hedging.silent_agents if group else ())}
         if group is None or not group.assignments.keys().isdisjoint(leaving):
             self.packing.request_agents(now, record, self._plan_packing(now, record, leaving))
         elif group.is_running:
-            self.packing.keep_agents(group.extra_agent_names)
+            idle_names = self._choose_idle_agents(now, record, group, draining)
+            self.packing.keep_agents((*group.extra_agent_names, *idle_names))
 
     def can_pack_ranks(self, now: float, record: ControlRecord, excluded: Collection[int]) -> bool:
         """Whether extra agents can take the ranks for which the other agents do not suffice."""
         placement = self._plan_packing(now, record, excluded)
         return placement is not None and not placement.unplaced_peaks
+
+    def _choose_idle_agents(
+        self, now: float, record: ControlRecord, group: RankGroup, draining: Collection[int]
+    ) -> tuple[str, ...]:
+        if self._idle_agents.is_check_due(now):
+            usable = self._find_candidates(record, draining).usable
+            self._idle_agents.choose_agents(now, record, group.reports, usable)
+        return self._idle_agents.names
 
     def _plan_packing(
         self, now: float, record: ControlRecord, excluded: Collection[int]

@@ -79,6 +79,18 @@ class Packing:
                     self._failed_machines.add(machine)
         self.agent_names = (*kept, *self._requests)
 
+    def omit_needless_agents(
+        self, record: ControlRecord, usable: list[AgentReport], excluded: Collection[int]
+    ) -> list[AgentReport]:
+        """A restarting agent is awaited, because an idle extra agent's rank would move back."""
+        regular_count = sum(not is_extra_agent(report.info.name) for report in usable)
+        if regular_count == len(usable):
+            return usable
+        restarting = self._list_restarting_agents(excluded)
+        if regular_count + sum(not is_extra_agent(i.name) for i in restarting) < record.world_size:
+            return usable
+        return [r for r in usable if r.last_rank is not None or not is_extra_agent(r.info.name)]
+
     def place_ranks(
         self,
         record: ControlRecord,
@@ -101,7 +113,7 @@ class Packing:
         vacant_ranks = [rank for rank in ranks if rank not in slots]
         awaited_ranks = set(vacant_ranks[: len(self._list_restarting_agents(excluded))])
         ranks = [rank for rank in ranks if rank not in awaited_ranks]
-        extra_slots = self._list_extra_slots(record, usable)
+        extra_slots = self.list_extra_slots(record, usable)
         for preferred in (slots, {}):  # A small rank may occupy the only slot for a large one.
             fitter = RankFitter(registry.agents.values(), peaks, regular)
             placement = fitter.fit_ranks(ranks, extra_slots, preferred, displaced_ranks)
@@ -109,7 +121,7 @@ class Packing:
                 break
         return placement
 
-    def _list_extra_slots(self, record: ControlRecord, usable: Sequence[AgentReport]) -> list[Slot]:
+    def list_extra_slots(self, record: ControlRecord, usable: Sequence[AgentReport]) -> list[Slot]:
         """Return those that exist, those that are requested, and the fastest."""
         live = [create_slot(report) for report in usable if is_extra_agent(report.info.name)]
         limits = Counter(

@@ -6,6 +6,7 @@ from stepmark.coordinator.checkpoint.candidates import SpareStorage
 from stepmark.coordinator.checkpoint.retention import count_stored_bytes
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
+from stepmark.coordinator.scheduling.assignment import has_unfinished_setup
 from stepmark.coordinator.scheduling.speeds import estimate_slowness
 from stepmark.protocol.packing import is_extra_agent
 from stepmark.quorum.record import ControlRecord
@@ -36,10 +37,14 @@ def get_slowness(record: ControlRecord, machine: str) -> float:
 def list_spares(
     context: CoordinatorContext, record: ControlRecord, excluded: Collection[int]
 ) -> list[int]:
-    """Return the process ids of the regular agents that are not excluded, the fastest first."""
+    """Return the process ids of the regular agents that are not excluded, the best first."""
     busy = list_busy_machines(context, record)
     order = {
-        process_id: (report.info.machine in busy, get_slowness(record, report.info.machine))
+        process_id: (
+            report.info.machine in busy,
+            has_unfinished_setup(report),
+            get_slowness(record, report.info.machine),
+        )
         for process_id, report in context.registry.agents.items()
         if process_id not in excluded and not is_extra_agent(report.info.name)
     }
