@@ -9,12 +9,19 @@ from typing import Any
 
 from stepmark.errors import MismatchError
 
+PHASES_SETTING = "phases"
+"""In the fingerprint of a job with several phases, which otherwise is that of the first."""
 _MAX_LISTED_COUNTS = 24
 
 
 def check_resizable(fingerprint: Mapping[str, str], world_size: int) -> None:
     """Raise MismatchError unless the input with this fingerprint can go on with `world_size`."""
-    if "stream_count" in fingerprint:
+    if PHASES_SETTING in fingerprint:
+        raise MismatchError(
+            "the job has several phases (last_phase=False), whose final states cannot be divided "
+            f"between {world_size} workers. Keep the number of workers."
+        )
+    elif "stream_count" in fingerprint:
         check_world_size(int(fingerprint["stream_count"]), world_size)
     elif "batch_size" in fingerprint and "shuffle_blocks" in fingerprint:
         raise MismatchError(

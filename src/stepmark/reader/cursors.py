@@ -3,6 +3,7 @@
 import msgspec
 
 from stepmark.data.cursor import Cursor
+from stepmark.data.resizing import PHASES_SETTING
 from stepmark.errors import UsageError
 from stepmark.parts.layout import split_part
 from stepmark.reader.job import Job
@@ -27,6 +28,11 @@ def read_input_history(job: Job) -> Cursor:
     view = job.get_view()
     checkpoint = view.find_checkpoint()
     fingerprint = checkpoint.input_fingerprint or view.record.index.input_fingerprint
+    if PHASES_SETTING in fingerprint:
+        raise UsageError(
+            "the job has several phases (last_phase=False), and records can be listed only for one "
+            "loader. To keep them, emit their ids with worker.emit."
+        )
     if "shuffle_blocks" not in fingerprint:
         is_range = fingerprint.get("dataset", "").startswith("range(")
         raise UsageError(

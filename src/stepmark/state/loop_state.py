@@ -8,6 +8,11 @@ import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
+from stepmark.errors import UsageError
+from stepmark.state.codec.placeholders import EndedLocal
 from stepmark.state.compat.evidence import RELEASE_CHANGE, check_evidence, list_created_arrays
 from stepmark.state.compat.variables import SavedVariables
 from stepmark.state.digests import (
@@ -108,6 +113,7 @@ class LoopState:
         self.changed_names: list[str] = []
         self.lost_names: list[str] = []
         self.needs_trial = False
+        self.program = program
         self._omitted_names: set[str] = set()
         self._state = state
         is_job_module = functools.cache(is_job_module)
@@ -285,6 +291,30 @@ class LoopState:
                 f"loop never changes it, list it: {declaration}",
             )
         return Capture(graph, structure)
+
+    def capture_final_state(self, cursor: object, thread_count: int) -> NDArray[np.uint8]:
+        """Return the snapshot of a phase that has ended, which a resume restores without a step."""
+        capture = self.capture_snapshot(cursor)
+        if changes := capture.structure.callables:
+            raise UsageError(
+                f"a step has changed the hooks, functions or class of {_list_names(changes)}. "
+                "A resume in a later phase cannot repeat that; do it before or between the loops"
+            )
+        snapshot = np.empty(capture.size_bytes, np.uint8)
+        capture.write_into(snapshot.data, thread_count)
+        self._final_graph = self._read_state().graph
+        return snapshot
+
+    def invalidate_step_locals(self, earlier_names: Iterable[str]) -> list[str]:
+        """Make a use of the locals that only steps have bound fail, and return their names."""
+        names = sorted({*earlier_names, *self._block_users.read_new_locals()})
+        for name in names:
+            self._check.scopes.bind_local(name, EndedLocal(name, ""))
+        return names
+
+    def digest_variables_since(self, previous: "LoopState") -> dict[str, int | None]:
+        """Digest those that the code since the previous phase has set. Call it before a restore."""
+        return self._check.select_digests(previous._check.list_changed_keys(previous._final_graph))
 
     def compute_digests(
         self, thread_count: int, excluded_paths: Collection[str], version: int = DIGEST_VERSION

@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from stepmark.data.index.shard_index import load_changes
 from stepmark.data.loader import Loader
+from stepmark.data.resizing import PHASES_SETTING
 from stepmark.errors import MismatchError
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.worker.session import Session
@@ -25,11 +26,15 @@ _UNKNOWN_INPUT_CONSEQUENCE = (
 
 
 def check_input(
-    session: Session, source: object, fingerprint: dict[str, str], is_rolled_back: bool
+    session: Session,
+    source: object,
+    fingerprint: dict[str, str],
+    saved: dict[str, str],
+    is_rolled_back: bool,
 ) -> None:
     """`is_rolled_back`: the checkpoint precedes the input that the control record describes."""
-    saved, accepted = session.assignment.input_fingerprint, session.accepted_changes
-    changed = {name for name, _ in saved.items() ^ fingerprint.items()}
+    accepted = session.accepted_changes
+    changed = {name for name, _ in saved.items() ^ fingerprint.items()} - {PHASES_SETTING}
     differences = describe_differences(saved, fingerprint, accepted)
     if differences and "dataset" in changed:
         files = load_changes(session.cache_directory, fingerprint.get("dataset", ""))
@@ -41,8 +46,9 @@ def check_input(
                 "the job was rolled back to before a change of its input (--allow-change dataset "
                 "accepts this)"
             )
-    consequence = _describe_consequence(source, changed, session.step)
+    consequence = _describe_consequence(source, changed, session.step) if changed else ""
     if session.assignment.may_precede_input and not session.assignment.reference:
+        consequence = _describe_consequence(source, changed, session.step)
         changed.add("dataset")
         consequence = f"{consequence} {_UNKNOWN_INPUT_CONSEQUENCE}".lstrip()
         if not differences and "dataset" not in accepted:

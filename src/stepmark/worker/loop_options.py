@@ -14,6 +14,7 @@ class LoopOptions:
     save_variables: bool = True
     replicated_keys: Collection[str] = ()
     reshard: ReshardFunctions | None = None
+    last_phase: bool = True
 
     def __post_init__(self) -> None:
         check_strings("unverified_keys", self.unverified_keys)

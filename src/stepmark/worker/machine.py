@@ -185,6 +185,13 @@ class WorkerMachine:
             if not self._config.replay_check:
                 yield from self._end_reference()
 
+    def begin_phase(self) -> Iterator[WorkerAction]:
+        """The boundary after a phase's last step is decided here, with the next phase's state."""
+        if self.step != (self.committed_step or 0):
+            self.is_requested = True
+            yield RunBarrier(NOT_READY * (self.phase is WorkerPhase.VERIFYING))
+            yield from self.decide_checkpoint()
+
     def end_input(self) -> Iterator[WorkerAction]:
         """No step follows decide_checkpoint. If its snapshot commits, that is the last one."""
         self.step_count = self.step

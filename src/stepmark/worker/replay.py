@@ -108,6 +108,14 @@ class ReplayCheck:
         self._log_start_step: int | None = None
         self._restored_digests: dict[str, int] | None = None
 
+    def begin_phase(
+        self, state: LoopState, unverified_keys: Collection[str], input_settings: Collection[str]
+    ) -> None:
+        """The repeated steps and a snapshot's reference may span several phases."""
+        self._state, self._unverified_keys = state, unverified_keys
+        if not set(input_settings).isdisjoint(self._session.accepted_changes):
+            self.is_input_changed, self.reference_steps = True, {}
+
     def has_input(self, fingerprint: dict[str, str]) -> bool:
         """Whether the checkpoint was taken with this input."""
         return self._saved_input == _hash_settings(fingerprint)
@@ -117,10 +125,10 @@ class ReplayCheck:
         own.input = _hash_settings(input_fingerprint)
         self._log.open([assignment.rank, own.program, own.input], self._snapshot_generation)
 
-    def record_restored_state(self) -> None:
+    def record_restored_state(self, has_steps: bool) -> None:
         """Prepare `check_restored_state`, unless a repeated step will compare the state."""
         session = self._session
-        is_compared = any(entry.state for entry in self.reference_steps.values())
+        is_compared = has_steps and any(entry.state for entry in self.reference_steps.values())
         is_waived = SETUP_CHANGE in session.accepted_changes or not session.config.job.replay_check
         if session.step and not is_waived and (self._is_program_changed or not is_compared):
             self._restored_digests = self._digest_state()

@@ -16,6 +16,7 @@ from stepmark.worker.archive_trust import check_archive_trust, check_structure_t
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.output import OutputBuffer
+from stepmark.worker.phases import Phases, read_restored_part
 from stepmark.worker.rank_variables import check_accelerate_size
 from stepmark.worker.resharding import ReshardingRules, open_saved_parts
 from stepmark.worker.session import Session
@@ -25,16 +26,14 @@ IMPORTS_KEY = "<imports>"
 
 
 class Snapshots:
-    def __init__(
-        self, session: Session, state: LoopState, input_fingerprint: dict[str, str]
-    ) -> None:
+    def __init__(self, session: Session, state: LoopState, phases: Phases) -> None:
         self._session = session
         self._state = state
-        self._input_fingerprint = input_fingerprint
+        self._phases = phases
         self.copier = BackgroundCopier(
             session.config.copy_threads, session.config.job.background_copy
         )
-        self._abort_count = self._part_size = 0
+        self._abort_count, self._part_size = session.machine.abort_count, 0
         session.cleanup.callback(self.copier.close)
 
     def restore_checkpoint(self, rules: ReshardingRules) -> object:
@@ -42,7 +41,9 @@ class Snapshots:
         assignment, cursor = self._session.assignment, None
         if assignment.saved_world_size:
             cursor = self._reshard_parts(rules)
-        elif assignment.start_step is not None:
+        elif (saved := self._phases.saved) and self._phases.is_skipped:
+            return self._restore_state(memoryview(saved.snapshot))
+        elif self._phases.is_restored:
             return self._restore_part()
         # This also refuses an unsupported value before the first step.
         self._prefault_buffers(self._state.capture_snapshot(None).size_bytes)
@@ -50,17 +51,17 @@ class Snapshots:
 
     def _restore_part(self) -> object:
         session = self._session
-        restored = session.wait_until(lambda directive: directive.restored).restored
-        assert restored
-        buffer = session.buffers[restored.buffer_index].get_view(restored.size)
+        buffer = read_restored_part(session)
         state, tail, footer = split_part(buffer)
         self._restore_footer(footer, session.assignment.rank)
-        check_archive_trust(session, self._state, state)
-        saved_cursor = self._state.restore_snapshot(state, session.config.copy_threads)
-        cursor = self._restore_imports(saved_cursor)
+        cursor = self._restore_imports(self._restore_state(state))
         session.machine.output = OutputBuffer(bytes(tail), footer.output_size)
-        self._prefault_buffers(restored.size)
+        self._prefault_buffers(len(buffer))
         return cursor
+
+    def _restore_state(self, snapshot: memoryview) -> object:
+        check_archive_trust(self._session, self._state, snapshot)
+        return self._state.restore_snapshot(snapshot, self._session.config.copy_threads)
 
     def _reshard_parts(self, rules: ReshardingRules) -> object:
         session, assignment = self._session, self._session.assignment
@@ -104,6 +105,7 @@ class Snapshots:
         session.check_fence()  # The index must be of this generation.
         check_accelerate_size(session.assignment.world_size)
         cursor = {IMPORTS_KEY: session.program.capture_record(), "cursor": cursor}
+        cursor |= self._phases.encode_records()
         capture, output = self._state.capture_snapshot(cursor), machine.output
         state_size = capture.size_bytes
         tail_size = 0 if output.is_full_segment() else len(output.data)
@@ -134,7 +136,7 @@ class Snapshots:
             output_size,
             held=action.held,
             final=action.final,
-            input_fingerprint=self._input_fingerprint,
+            input_fingerprint=session.input_fingerprint,
             pause_seconds=pause_seconds,
             digest_pause_seconds=digest_pause_seconds,
             cost_seconds=session.cost.estimate_seconds(),
@@ -142,7 +144,7 @@ class Snapshots:
             local=action.local,
             local_cost_seconds=session.cost.estimate_local_seconds(),
             has_reference_step=session.config.job.replay_check and not action.final,
-            named_code=tuple(self._state.named_code),
+            named_code=tuple(dict.fromkeys(self._phases.named_code + self._state.named_code)),
             unsaved_variables=tuple(names := self._state.changed_names),
             process_local=tuple(self._state.declarations.names) if names else (),
             needs_trial=self._state.needs_trial,

@@ -6,19 +6,19 @@ Worker.steps iterates over it. An adapter for a framework calls begin_step, end_
 import sys
 import time
 import weakref
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from stepmark.data.batch import Batch
 from stepmark.data.index.written_files import record_loop_boundary
 from stepmark.data.loader import Loader
-from stepmark.data.resizing import check_resizable
+from stepmark.data.resizing import PHASES_SETTING, check_resizable
 from stepmark.data.rules import describe_rules_version
-from stepmark.data.source import BatchSource, EndOfInput, InputContext
+from stepmark.data.source import UNKNOWN_STEP_COUNT, BatchSource, EndOfInput
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.file_lists import FirstInput
 from stepmark.protocol.fingerprint import describe_differences
@@ -28,6 +28,7 @@ from stepmark.state.codec.generators import get_global_states, set_global_states
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
 from stepmark.worker.input_changes import check_input
+from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.lost_variables import check_lost_variables
 from stepmark.worker.machine import (
     UNVERIFIED,
@@ -36,6 +37,7 @@ from stepmark.worker.machine import (
     WaitForDirective,
     WorkerAction,
 )
+from stepmark.worker.phases import Phases
 from stepmark.worker.read_ahead import ConsumerTrace
 from stepmark.worker.replay import ReplayCheck
 from stepmark.worker.resharding import ReshardingRules
@@ -57,74 +59,62 @@ class StepLoop(Generic[BatchT]):
         session: Session,
         state: LoopState,
         source: BatchSource[BatchT],
-        unverified_keys: Collection[str],
-        rules: ReshardingRules,
+        options: LoopOptions,
+        previous: "StepLoop[Any] | None" = None,
     ) -> None:
-        """Restore the state and the input position."""
-        self.in_step = self.is_abandoned = self._has_started = False
+        """Restore the state and the input position. `previous` is the phase that has ended."""
+        self.in_step = self.is_abandoned = self.is_closed = self._has_started = False
+        self.is_last_phase = options.last_phase
         self._start_time, self._overlaps_checkpoint = 0.0, False
         self._session = session
         self._state = state
         self._source = source
-        self._unverified_keys = unverified_keys
+        self._unverified_keys = options.unverified_keys
         self._unread_batch: weakref.ref[Batch] | None = None
-        assignment, machine = session.assignment, session.machine
+        assignment = session.assignment
         if assignment.saved_world_size:
             check_resizable(assignment.input_fingerprint, assignment.world_size)
-        self._replay = replay = ReplayCheck(session, state, unverified_keys)
-        saved_fingerprint = dict(assignment.input_fingerprint)
-        context = replace(
-            session.input_context,
-            reference_batches=tuple(entry.batch for entry in replay.reference_steps.values()),
-            is_input_changed=replay.is_input_changed or not session.config.job.replay_check,
-            saved_fingerprint=saved_fingerprint,
-            accepted_changes=session.accepted_changes,
-            create_origin_finder=state.create_origin_finder,
+        self._phases: Phases = previous._phases if previous else Phases(session)
+        self._replay: ReplayCheck = (
+            previous._replay if previous else ReplayCheck(session, state, self._unverified_keys)
         )
+        phases, replay = self._phases, self._replay
+        if self.is_last_phase:
+            phases.check_last_phase()
+        self._first_step = phases.get_first_step()
+        self._is_skipped, self._is_restored = phases.is_skipped, phases.is_restored
         session.cleanup.callback(source.close)
-        session.input_fingerprint = fingerprint = self._open_source(context)
-        if assignment.start_step is None and assignment.rank == 0:
-            session.link.send(FirstInput(session.generation, fingerprint))
-        session.index_exchange.close()
-        replay.open_log(fingerprint)
-        if replay.is_rolled_back:  # Only a digest of the checkpoint's own fingerprint is known.
-            saved_fingerprint |= fingerprint if replay.has_input(fingerprint) else {"dataset": ""}
-        elif assignment.may_precede_input and not assignment.reference:
-            saved_fingerprint |= fingerprint  # check_input has required the user's confirmation.
-        self._snapshots = Snapshots(session, state, fingerprint)
-        cursor = self._snapshots.restore_checkpoint(rules)
-        self._restored_generators = get_global_states() if session.step else None
-        # After a change of the input, only its cursor tells a Loader how many steps remain.
-        may_continue = isinstance(source, Loader) and not machine.finish_called
-        # The code after the loop may read the objects that the source's resume reproduces.
-        if may_continue or not machine.is_at_end() or hasattr(source, "list_verified_objects"):
-            source.start(session.step, cursor)
-            machine.step_count = source.get_step_count()
-        self._restore_source_generators: Callable[[], None] | None = None
-        if session.step and hasattr(source, "save_generators"):
-            self._restore_source_generators = source.save_generators()
+        fingerprint = self._open_later_source() if previous else self._open_first_source()
+        phases.begin_phase(state, fingerprint, source.get_step_count())
+        self._snapshots = Snapshots(session, state, phases)
+        rules = ReshardingRules(options.replicated_keys, options.reshard)
+        self._start_source(self._snapshots.restore_checkpoint(rules))
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
-        if assignment.start_step is not None and assignment.rank == 0:
+        if self._is_restored:
+            replay.record_restored_state(has_steps=not self._is_skipped)
+        if self._is_skipped:
+            return
+        if self._is_restored and assignment.rank == 0:
             self._explain_resume(is_unverified=bool(control & UNVERIFIED))
-        replay.record_restored_state()
         if not session.link.directive.is_resize_pending:
             session.set_activity("stepping")
             session.link.send(ProgressMessage())
 
     @property
     def step(self) -> int:
-        """The number of steps that have been applied."""
-        return self._session.step
+        """The number of steps that this loop has applied."""
+        end_step = self._phases.get_end_step() if self._is_skipped else self._session.step
+        return end_step - self._first_step
 
     def is_at_end(self) -> bool:
-        return self._session.machine.is_at_end()
+        return self._is_skipped or self._session.machine.is_at_end()
 
     def begin_step(self) -> BatchT:
         """Return the next batch, or raise EndOfInput. The caller must then call `close`."""
         session, machine = self._session, self._session.machine
         self._check_between_steps("begin_step")
         self._start_stepping()
-        if machine.is_at_end():
+        if self.is_at_end():
             raise EndOfInput
         session.timer.begin_step()
         try:
@@ -136,7 +126,7 @@ class StepLoop(Generic[BatchT]):
             raise
         machine.begin_step()
         session.timer.end_input()
-        machine.step_count = self._source.get_step_count()
+        self._update_step_count()
         session.check_fence()
         self._replay.begin_step(batch)
         self.in_step = True
@@ -171,7 +161,7 @@ class StepLoop(Generic[BatchT]):
         self._start_time, self._overlaps_checkpoint = end_time, machine.is_uploading()
 
     def close(self) -> None:
-        """Call it after the last step. It returns once the final checkpoint has committed."""
+        """Call it after the last step. In the last phase, it waits for the final checkpoint."""
         self._check_between_steps("close")
         self._start_stepping()
         if not self.is_at_end():
@@ -179,10 +169,23 @@ class StepLoop(Generic[BatchT]):
                 f"the loop was closed at step {self.step}, before its end; to stop early, call "
                 "worker.finish() on every rank"
             )
-        self._execute_actions(self._session.machine.commit_final_checkpoint())
+        session, machine = self._session, self._session.machine
+        if not self.is_last_phase:
+            session.set_activity("starting")  # The code before the next loop is set-up.
+            self._snapshots.copier.close()
+            self._phases.end_phase(self._state, self._source.get_cursor())
+            machine.finish_called = False
+        elif self._phases.finished and not self.step:
+            raise UsageError(
+                "the last phase has no step, so no checkpoint could hold its state; give it a "
+                "batch, or make the previous phase the last"
+            )
+        else:
+            self._execute_actions(machine.commit_final_checkpoint())
+            record_loop_boundary()
+            session.set_activity("finishing")
         self._source.close()
-        record_loop_boundary()
-        self._session.set_activity("finishing")
+        self.is_closed = True
 
     def iterate_batches(self) -> Iterator[BatchT]:
         """The request for a batch ends the step of the previous one."""
@@ -219,13 +222,19 @@ class StepLoop(Generic[BatchT]):
             set_global_states(self._restored_generators)
         if self._restore_source_generators:
             self._restore_source_generators()
-        check_lost_variables(session, self._state)
-        self._replay.check_restored_state()
+        if self._is_restored:
+            check_lost_variables(session, self._state)
+            self._replay.check_restored_state()
         if session.link.directive.is_resize_pending:
             self._wait_for_resize()
-        session.cleanup.enter_context(disable_persistent_workers())
-        record_loop_boundary()
-        session.machine.start_stepping(len(self._replay.reference_steps))
+        is_first_phase = not self._phases.finished
+        if is_first_phase:
+            session.cleanup.enter_context(disable_persistent_workers())
+            record_loop_boundary()
+        if is_first_phase or self._is_restored:
+            session.machine.start_stepping(len(self._replay.reference_steps))
+        elif not self.is_at_end():
+            self._execute_actions(session.machine.begin_phase())
         self._start_time = time.perf_counter()
 
     def _execute_actions(self, actions: Iterator[WorkerAction]) -> None:
@@ -262,24 +271,87 @@ class StepLoop(Generic[BatchT]):
         machine, step = self._session.machine, self._session.step
         is_resharded = bool(self._session.assignment.saved_world_size)
         is_checked = self._session.config.job.replay_check and not is_resharded
-        if machine.finish_called and step < machine.step_count:
+        if machine.finish_called and step < machine.step_count and self.is_last_phase:
             advice = f"to run further steps, pass --continue-after {step}"
             print(f"worker.finish() ended the job at step {step}; {advice}", file=sys.stderr)
         elif is_checked and not machine.is_at_end() and is_unverified:
             reason = "the checkpoint has no digests of its next step that apply to this run"
             print(f"the resume from step {step} is unverified: {reason}", file=sys.stderr)
 
-    def _open_source(self, context: InputContext) -> dict[str, str]:
-        session, assignment = self._session, self._session.assignment
+    def _open_first_source(self) -> dict[str, str]:
+        """The control record has this input's fingerprint for the whole job."""
+        session, assignment, replay = self._session, self._session.assignment, self._replay
+        saved_fingerprint = dict(assignment.input_fingerprint)
+        fingerprint = self._open_source(saved_fingerprint)
+        if assignment.start_step is not None or saved_fingerprint:
+            check_input(
+                session, self._source, fingerprint, saved_fingerprint, replay.is_rolled_back
+            )
+        session.input_fingerprint = fingerprint
+        if assignment.start_step is None and assignment.rank == 0:
+            session.link.send(FirstInput(session.generation, fingerprint))
+        session.index_exchange.close()
+        replay.open_log(fingerprint)
+        if replay.is_rolled_back:  # Only a digest of the checkpoint's own fingerprint is known.
+            saved_fingerprint |= fingerprint if replay.has_input(fingerprint) else {"dataset": ""}
+        elif assignment.may_precede_input and not assignment.reference:
+            saved_fingerprint |= fingerprint  # check_input has required the user's confirmation.
+        return fingerprint
+
+    def _open_later_source(self) -> dict[str, str]:
+        saved = self._phases.saved
+        saved_fingerprint = saved.input_fingerprint if saved else {}
+        self._replay.begin_phase(self._state, self._unverified_keys, saved_fingerprint)
+        fingerprint = self._open_source(saved_fingerprint)
+        if saved:
+            check_input(self._session, self._source, fingerprint, saved_fingerprint, False)
+        return fingerprint
+
+    def _open_source(self, saved_fingerprint: dict[str, str]) -> dict[str, str]:
+        session, replay = self._session, self._replay
+        is_resumed = self._is_restored and not self._is_skipped
+        references = replay.reference_steps.values() if is_resumed else ()
+        context = replace(
+            session.input_context,
+            reference_batches=tuple(entry.batch for entry in references),
+            is_input_changed=replay.is_input_changed or not session.config.job.replay_check,
+            saved_dataset=saved_fingerprint.get("dataset", ""),
+            saved_fingerprint=saved_fingerprint,
+            accepted_changes=session.accepted_changes,
+            create_origin_finder=self._state.create_origin_finder,
+        )
         self._source.open(context)
         fingerprint = self._source.get_fingerprint() | describe_rules_version()
         if context.sampler_version > 1:  # With any source, the job may also iterate over a Loader.
             fingerprint = fingerprint | {"sampler_version": str(context.sampler_version)}
-        session.machine.step_count = step_count = self._source.get_step_count()
-        self._compare_with_first_rank({**fingerprint, "step count": str(step_count)})
-        if assignment.start_step is not None or assignment.input_fingerprint:
-            check_input(session, self._source, fingerprint, self._replay.is_rolled_back)
+        if not (self.is_last_phase or self._phases.finished):
+            fingerprint = fingerprint | {PHASES_SETTING: "several"}
+        self._update_step_count()
+        settings = {"step count": str(self._source.get_step_count())}
+        if self._phases.finished:
+            settings["last_phase"] = str(self.is_last_phase)
+        self._compare_with_first_rank(fingerprint | settings)
         return fingerprint
+
+    def _start_source(self, cursor: object) -> None:
+        source, machine = self._source, self._session.machine
+        has_run = self._is_restored and self._session.step > 0
+        self._restored_generators = get_global_states() if has_run else None
+        # After a change of the input, only its cursor tells a Loader how many steps remain.
+        may_continue = isinstance(source, Loader) and not (
+            machine.finish_called or self._is_skipped
+        )
+        # The code after the loop may read the objects that the source's resume reproduces.
+        if may_continue or not self.is_at_end() or hasattr(source, "list_verified_objects"):
+            source.start(self.step, cursor)
+            self._update_step_count()
+        self._restore_source_generators: Callable[[], None] | None = None
+        if has_run and hasattr(source, "save_generators"):
+            self._restore_source_generators = source.save_generators()
+
+    def _update_step_count(self) -> None:
+        step_count = self._first_step + self._source.get_step_count()
+        self._session.machine.step_count = min(step_count, UNKNOWN_STEP_COUNT)
 
     def _compare_with_first_rank(self, settings: dict[str, str]) -> None:
         """Ranks with different step counts would wait for each other until a timeout."""

@@ -24,7 +24,6 @@ from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
 from stepmark.worker.metric_values import convert_metrics
 from stepmark.worker.prefault import prefault_state
-from stepmark.worker.resharding import ReshardingRules
 from stepmark.worker.session import Session
 from stepmark.worker.startup import Startup
 from stepmark.worker.step_loop import StepLoop
@@ -86,6 +85,7 @@ class Worker:
         save_variables: bool = True,
         replicated_keys: Collection[str] = (),
         reshard: ReshardFunctions | None = None,
+        last_phase: bool = True,
     ) -> Iterator[int]: ...
 
     @overload
@@ -99,6 +99,7 @@ class Worker:
         save_variables: bool = True,
         replicated_keys: Collection[str] = (),
         reshard: ReshardFunctions | None = None,
+        last_phase: bool = True,
     ) -> Iterator[BatchT]: ...
 
     def steps(
@@ -111,6 +112,7 @@ class Worker:
         save_variables: bool = True,
         replicated_keys: Collection[str] = (),
         reshard: ReshardFunctions | None = None,
+        last_phase: bool = True,
     ) -> Iterator[Any]:
         """Restore state in place from the newest checkpoint, and iterate over the batches.
 
@@ -129,9 +131,11 @@ class Worker:
                 A resume with another worker count compares them, and gives each rank a copy.
             reshard: By key path, a function that such a resume calls with the old ranks' values
                 (`stepmark.OldValues`). It returns this rank's value, and must be deterministic.
+            last_phase: If False, another call follows this loop, which takes no final checkpoint.
+                A resume in a later phase restores this state as the loop left it, and runs no step.
         """
         options = LoopOptions(
-            unverified_keys, process_local, save_variables, replicated_keys, reshard
+            unverified_keys, process_local, save_variables, replicated_keys, reshard, last_phase
         )
         loop, loop_state = self._open_loop(state, loader, options, find_calling_module())
         return loop_state.wrap_batches(loop.iterate_batches())
@@ -193,7 +197,7 @@ class Worker:
         self._session.machine.is_requested = True
 
     def finish(self) -> None:
-        """Make this step the last. Every rank must call it in the same step."""
+        """Make this step the last of its loop. Every rank must call it in the same step."""
         self._check_in_step("finish")
         machine = self._session.machine
         if not machine.finish_called and self._session.run_barrier(FINISH) & NOT_FINISH:
@@ -223,8 +227,12 @@ class Worker:
     ) -> tuple[StepLoop[Any], LoopState]:
         session = self._session
         session.check_fence()
-        if self._loop:
-            raise UsageError("worker.steps() was called twice; use Loader(epochs=N) for epochs")
+        self._check_loop_not_abandoned()
+        if self._loop and (self._loop.is_last_phase or not self._loop.is_closed):
+            raise UsageError(
+                "worker.steps() was called twice; use Loader(epochs=N) for epochs. For several "
+                "phases, pass last_phase=False to each earlier call, and run its loop to the end"
+            )
         if not isinstance(state, dict | list):
             raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
         source = RangeSource(loader) if isinstance(loader, range) else loader
@@ -249,8 +257,7 @@ class Worker:
             session.accepted_changes,
             loop_module,
         )
-        rules = ReshardingRules(options.replicated_keys, options.reshard)
-        self._loop = StepLoop(session, loop_state, source, options.unverified_keys, rules)
+        self._loop = StepLoop(session, loop_state, source, options, self._loop)
         return self._loop, loop_state
 
     def _check_in_step(self, method: str) -> None:
@@ -341,6 +348,8 @@ def run_function(function: Callable[[Worker], object], startup: Startup) -> None
     if worker._loop is None:
         raise UsageError("the job's function returned without calling worker.steps()")
     session = worker._session
+    if worker._loop.is_closed and not worker._loop.is_last_phase:
+        raise UsageError("the job's function returned after a loop with last_phase=False")
     if session.machine.phase is not WorkerPhase.FINISHED:
         raise UsageError(_LOOP_EXIT_ERROR)
     session.run_barrier()

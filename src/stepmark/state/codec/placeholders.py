@@ -27,8 +27,11 @@ class UnsavedValue:
         _placeholders[id(self)] = self
 
     def _refuse_use(self, *_arguments: Any, **_options: Any) -> NoReturn:
+        raise UsageError(self._describe_use())
+
+    def _describe_use(self) -> str:
         type_name = self._type_name.removeprefix("builtins:").replace(":", ".")
-        raise UsageError(
+        return (
             f"{self._path} held a {type_name}, which a checkpoint cannot save, and the "
             "resumed job uses it; create it before the first step and keep it unchanged, or keep "
             "its data in the state, for example in an object with state_dict and load_state_dict"
@@ -46,9 +49,23 @@ for _operator in _OPERATORS.split():
     setattr(UnsavedValue, f"__{_operator}__", UnsavedValue._refuse_use)
 
 
+class EndedLocal(UnsavedValue):
+    """Replaces a local that only the steps of a finished phase have bound."""
+
+    def _describe_use(self) -> str:
+        return (
+            f"the local {self._path} was bound by a step of a finished phase. A resume runs none "
+            "of those steps, so it would lack the value; keep it in that phase's `state`"
+        )
+
+
 def check_placeholder_error(error: Exception) -> None:
     """C code checks an argument's type without calling a method, and names it in `error`."""
-    paths = dict.fromkeys(placeholder._path for placeholder in _placeholders.values())
+    placeholders = list(_placeholders.values())
+    names = [value._path for value in placeholders if type(value) is EndedLocal]
+    if names and EndedLocal.__name__ in str(error):
+        raise UsageError(EndedLocal(" or ".join(names), "")._describe_use()) from error
+    paths = dict.fromkeys(value._path for value in placeholders if type(value) is UnsavedValue)
     if paths and UnsavedValue.__name__ in str(error):
         raise UsageError(
             f"the resumed job uses a value of {' or '.join(paths)} that a checkpoint cannot save "

@@ -50,6 +50,7 @@ class Capture:
 
     def __init__(self, graph: Graph, structure: Structure) -> None:
         self._graph = graph
+        self.structure = structure
         # Offsets in the snapshot take the role of destination addresses.
         self.copies: list[Copy] = []
         self._strided_copies: list[tuple[Array, int, int, tuple[int, ...]]] = []

@@ -170,6 +170,30 @@ class VariableCheck:
         )
         self.changed_names.update(deleted_names)
 
+    def list_changed_keys(self, graph: Graph) -> set[tuple[object, str]]:
+        """Call after the loop. Return the variables that are new, changed or were not checked."""
+        reader = self._create_reader(graph)
+        return {
+            key
+            for key, _, value in self.scopes.list_variables()
+            if (baseline := self._baselines.get(key)) is None
+            or (
+                baseline.needs_digest(value)
+                and reader.compute_digest(value) not in baseline.digests
+            )
+        }
+
+    def select_digests(self, keys: set[tuple[object, str]]) -> dict[str, int | None]:
+        """Return the results of `record_digests` for these variables and their attributes."""
+        variables = list(self.scopes.list_variables())
+        prefixes = tuple(f"{name}." for key, name, _ in variables if key in keys)
+        return {
+            name: self._latest_digests[name]
+            for _, name, value in variables
+            if f"{name}.".startswith(prefixes) and name in self._latest_digests
+            if not is_clock_reading(value)
+        }
+
     def report_names(self, names: Iterable[str]) -> None:
         """Add the undeclared ones to `changed_names`."""
         self.changed_names.update(filterfalse(self._declarations.covers_name, names))

@@ -12,6 +12,7 @@ from types import FrameType, FunctionType
 from typing import Any, NamedTuple
 
 from stepmark.state.codec.instances import get_fields
+from stepmark.state.codec.placeholders import EndedLocal
 from stepmark.state.variables.exemptions import is_exempt_module
 
 _PLAIN_BASE_NAMES = ("object", "ABC", "Generic", "SimpleNamespace", "Namespace", "_AttributeHolder")
@@ -38,7 +39,7 @@ def list_frames() -> list[FrameType]:
 
 def read_locals(frame: FrameType) -> dict[str, Any]:
     cache = frame.f_locals
-    values = dict(cache)
+    values = {name: value for name, value in cache.items() if type(value) is not EndedLocal}
     # Before Python 3.13 the frame keeps this dict, which would keep the values alive. A fourth
     # reference to it is a result of locals() that the program still uses.
     if type(cache) is dict and sys.getrefcount(cache) == 3:
