@@ -21,6 +21,7 @@ from stepmark.cli.streams import (
 )
 from stepmark.protocol.control import JobStatus, PrestartStatus, RankTimes, TimeProfile
 from stepmark.protocol.lost_variables import describe_lost_variables
+from stepmark.protocol.non_finite import describe_non_finite
 from stepmark.protocol.prestart import NOTABLE_SETUP_SECONDS
 from stepmark.protocol.text import MAX_LISTED_NAMES, format_count, join_names
 from stepmark.quorum.record import LostVariable
@@ -105,6 +106,10 @@ def format_unsaved_variables(status: JobStatus) -> str:
 
 def format_lost_variables(variables: Iterable[LostVariable]) -> str:
     return escape_controls(f"warning: {describe_lost_variables(variables)}")
+
+
+def format_non_finite(status: JobStatus) -> list[str]:
+    return [escape_controls(f"warning: {describe_non_finite(v)}") for v in status.non_finite]
 
 
 def warn_of_lost_variables(variables: Collection[LostVariable]) -> None:
@@ -230,6 +235,7 @@ class ProgressDisplay:
             self._status_lines.put(line)
         if status.state == "running":  # An earlier status may be that of the last launch's code.
             self.show_variables(status)
+            self._show_non_finite(status)
         if status.state == "running" or (status.state == "waiting" and status.foreign_machines):
             self.show_launch_warnings(status)
         self.show_archive_advice(status)
@@ -253,6 +259,15 @@ class ProgressDisplay:
         if status.lost_variables and not self._has_shown_losses:
             self._has_shown_losses = True
             self._status_lines.put(format_lost_variables(status.lost_variables))
+
+    def _show_non_finite(self, status: JobStatus) -> None:
+        for value, line in zip(status.non_finite, format_non_finite(status), strict=True):
+            if (
+                value.is_pinned
+                and (key := f"{value.name} {value.step}") not in self._shown_warnings
+            ):
+                self._shown_warnings.add(key)
+                self._status_lines.put(line)
 
     def show_log_line(self, line: bytes) -> None:
         text = escape_controls(line.decode(errors="replace").rstrip("\r\n").rpartition("\r")[2])

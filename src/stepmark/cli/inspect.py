@@ -16,6 +16,7 @@ from stepmark.cli.display import (
     format_failures,
     format_launch_warnings,
     format_lost_variables,
+    format_non_finite,
     format_prestart,
     format_profile,
     format_status_line,
@@ -60,7 +61,7 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
     if as_json:
         print_json(status)
         return
-    lines = [format_status_line(status)]
+    lines = [format_status_line(status), *format_non_finite(status)]
     if status.unsaved_variables:
         lines.append(format_unsaved_variables(status))
     if status.lost_variables:

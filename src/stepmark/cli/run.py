@@ -14,7 +14,12 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from stepmark.cli.archive_advice import DEADLINE_VARIABLE, ArchiveAdvice
-from stepmark.cli.display import ProgressDisplay, escape_controls, format_status_line
+from stepmark.cli.display import (
+    ProgressDisplay,
+    escape_controls,
+    format_non_finite,
+    format_status_line,
+)
 from stepmark.cli.help_panels import CLUSTER
 from stepmark.cli.options import (
     DEFAULT_PORT,
@@ -226,7 +231,7 @@ def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
     except KeyboardInterrupt:
         write_line(sys.stderr, "interrupted: the same command resumes from the last checkpoint")
         raise typer.Exit(128 + signal.SIGINT) from None
-    write_line(sys.stderr, format_status_line(status))
+    write_line(sys.stderr, "\n".join([*format_non_finite(status), format_status_line(status)]))
     if plan.job.archive_destination and status.archive and status.archive.is_abandoned:
         write_line(sys.stderr, escape_controls(status.archive.describe_abandonment()))
         raise typer.Exit(EXIT_CODES[status.state] or os.EX_TEMPFAIL)

@@ -190,17 +190,21 @@ def write_report(
 def _render_values(open_job: Callable[[], Job]) -> dict[str, str]:
     """Return the sections with the job's own values. The others need no readable job."""
     from stepmark.monitoring.metric_charts import MAX_READ_BYTES, render_metrics
+    from stepmark.monitoring.report import render_non_finite
     from stepmark.reader.metrics import iterate_job_metrics, select_first_ranks
 
+    sections = {}
     try:
         with closing(open_job()) as job, keep_readable(job):
             record = job.get_view().record
+            if (newest := record.get_newest_checkpoint()) and newest.non_finite:
+                sections["Values that were not finite"] = render_non_finite(newest.non_finite)
             ranks, has_more = select_first_ranks(record, MAX_READ_BYTES)
             charts = render_metrics(iterate_job_metrics(job, record, ranks), ranks, has_more)
     except (StepmarkError, OSError) as error:
         print(escape_controls(f"warning: the report has no metrics: {error}"), file=sys.stderr)
-        return {}
-    return {"Metrics": charts} if charts else {}
+        return sections
+    return sections | ({"Metrics": charts} if charts else {})
 
 
 def _find_machine_record(run_dir: Path) -> ControlRecord | None:

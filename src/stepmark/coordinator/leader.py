@@ -203,7 +203,8 @@ class Leader:
         plan = self.drains.update_plan(
             now, record, self._operations, self._attempts.next_number, is_ending
         )
-        self._must_stop, self.draining = plan.must_stop, set(plan.process_ids)
+        self._must_stop = plan.must_stop or self._is_at_stop_step()
+        self.draining = set(plan.process_ids)
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
         leaving = plan.signalled_nodes if plan.has_deadline else frozenset()
@@ -284,6 +285,13 @@ class Leader:
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
 
+    def _is_at_stop_step(self) -> bool:
+        """A job whose last step is --stop-at-step finishes as usual."""
+        committed = self.group and self.group.checkpoints.committed
+        is_final = committed.final if committed else self.record.finished
+        stop_step = self._context.config.stop_at_step
+        return self.record.get_committed_step() == stop_step and not is_final
+
     def _is_recording_handover(self) -> bool:
         """Until that write has committed, the next leader would log this one's end as a failure."""
         if self._context.info.process_id not in self.draining:
@@ -310,6 +318,12 @@ class Leader:
                 return
         if context.config.target is None or self._must_stop:
             self._end_job("stopped")
+            return
+        if (step := record.get_committed_step()) > (context.config.stop_at_step or step):
+            self._fail_launch(
+                f"--stop-at-step {context.config.stop_at_step} precedes the committed step {step}; "
+                "first run `stepmark rollback`, or start from an archive with --from-step"
+            )
             return
         if refusal := find_resize_refusal(context, record):
             raise StepmarkError(refusal)

@@ -10,9 +10,11 @@ from importlib.resources import files
 from rich import filesize
 
 from stepmark.monitoring.chart import draw_timeline
+from stepmark.protocol.non_finite import describe_non_finite
 from stepmark.protocol.prestart import NOTABLE_SETUP_SECONDS
 from stepmark.protocol.text import format_count
 from stepmark.protocol.timeline import OUTAGE, RELAUNCH, STARTUP, Interruption, Losses, Timeline
+from stepmark.quorum.non_finite import NonFiniteValue
 
 MAX_LISTED_INTERRUPTIONS = 100
 MAX_LISTED_ABORT_REASONS = 10
@@ -64,6 +66,11 @@ def render_report(
 {_render_summary(timeline)}{_render_message(timeline.message)}
 {body}</body></html>
 """
+
+
+def render_non_finite(values: Iterable[NonFiniteValue]) -> str:
+    texts = (describe_non_finite(value) for value in values)
+    return "".join(f"<pre>{escape(text[0].upper() + text[1:])}.</pre>" for text in texts)
 
 
 def _render_summary(timeline: Timeline) -> str:

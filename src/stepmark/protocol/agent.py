@@ -22,6 +22,7 @@ from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
 from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
 from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.non_finite import NonFiniteValue
 from stepmark.quorum.record import (
     Extent,
     ObjectKey,
@@ -290,6 +291,7 @@ class Snapshot(Struct, frozen=True, tag=True, omit_defaults=True):
     process_local: tuple[str, ...] = ()
     needs_trial: bool = False
     """It omits a hook, attribute or local without which the job has never resumed."""
+    non_finite: tuple[NonFiniteValue, ...] = ()
 
     @property
     def output_end(self) -> int:

@@ -82,6 +82,7 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     replay_check: bool = True
     trial_restore_seconds: float | None = 60.0
     continue_after: int | None = None
+    stop_at_step: int | None = None
     data_fragments: int | None = None
     """None follows the parity. 1 replicates, which needs no decoding but nearly doubles C; see
     journal/coding.md.
@@ -113,9 +114,13 @@ class JobConfig(Struct, frozen=True, kw_only=True):
         return step > 0 and self.find_next_milestone(step - 1) == step
 
     def find_next_milestone(self, step: int) -> int:
-        """Return the first milestone after step, or sys.maxsize if the job has none."""
-        interval = self.milestone_steps
-        return step - step % interval + interval if interval else sys.maxsize
+        """Return the first milestone after step, or sys.maxsize if the job has none.
+
+        stop_at_step counts as one, because no later step may commit before it.
+        """
+        interval, stop_step = self.milestone_steps, self.stop_at_step or 0
+        milestone = step - step % interval + interval if interval else sys.maxsize
+        return min(milestone, stop_step) if stop_step > step else milestone
 
     @property
     def uses_local_snapshots(self) -> bool:

@@ -9,6 +9,7 @@ from stepmark.protocol.agent import Holder
 from stepmark.protocol.config import Role
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.non_finite import NonFiniteValue
 from stepmark.quorum.record import ControlRecord, Drain, LostVariable
 from stepmark.transport.sockets import Address
 
@@ -195,6 +196,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     unsaved_variables: tuple[str, ...] = ()
     process_local: tuple[str, ...] = ()
     lost_variables: tuple[LostVariable, ...] = ()
+    non_finite: tuple[NonFiniteValue, ...] = ()
     archive: ArchiveStatus | None = None
     skipped_milestone_count: int = 0
     refused_spares: dict[str, str] = field(default_factory=dict)
@@ -233,12 +235,13 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
 
     def add_variables(self, record: ControlRecord) -> "JobStatus":
         """The unsaved variables of an earlier launch are left out: they may be declared now."""
-        checkpoint = record.get_launch_checkpoint()
+        checkpoint, newest = record.get_launch_checkpoint(), record.get_newest_checkpoint()
         return replace(
             self,
             unsaved_variables=checkpoint.unsaved_variables if checkpoint else (),
             process_local=checkpoint.process_local if checkpoint else (),
             lost_variables=record.diagnostics.lost_variables,
+            non_finite=newest.non_finite if newest else (),
         )
 
 

@@ -27,6 +27,7 @@ _COMPARED_OPTIONS = {
     "archive_seconds": "--archive-seconds",
     "archive_timeout": "--archive-timeout",
     "parity_fragments": "--parity-fragments",
+    "stop_at_step": "--stop-at-step",
 }
 
 

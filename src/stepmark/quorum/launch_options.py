@@ -24,3 +24,4 @@ class LaunchOptions(Struct, frozen=True, array_like=True):
     accept_lost_output: bool = False
     accept_global_local_rank: bool = False
     parity_fragments: int | None = None
+    stop_at_step: int | None = None

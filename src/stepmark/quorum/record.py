@@ -21,6 +21,7 @@ from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.file_lists import FileList
 from stepmark.quorum.launch_options import MAX_KEEP_COUNT, MIN_KEEP_COUNT, LaunchOptions
+from stepmark.quorum.non_finite import NonFiniteValue
 from stepmark.quorum.speeds import Speeds
 
 
@@ -189,6 +190,8 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True, dict=True):
     """The classes and functions for which a resume from its archive needs --trust-archive."""
     retired_output_sizes: tuple[int, ...] = ()
     """Of the ranks from len(parts) on, which the job had before a resize."""
+    non_finite: tuple[NonFiniteValue, ...] = ()
+    """Where the values of the steps so far have stopped being finite."""
 
     @cached_property
     def output_sizes(self) -> tuple[int, ...]:

@@ -31,6 +31,7 @@ from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerSet
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.cost import CostEstimator
 from stepmark.worker.file_lists import LaunchFileLists
+from stepmark.worker.finiteness import FinitenessMonitor
 from stepmark.worker.hashers import StepHashers
 from stepmark.worker.machine import WorkerMachine
 from stepmark.worker.program import Program
@@ -80,6 +81,7 @@ class Session:
         self.digest_descriptor = setup.memory.digests
         self.page = ProgressPage(setup.progress_descriptor)
         self.hashers = StepHashers(config.job.replay_check)
+        self.finiteness = FinitenessMonitor(assignment.rank, assignment.world_size)
         self.cost = CostEstimator(directive.cost_seconds)
         self.timer = StepTimer()
         self.step_observer: StepObserver | None = None

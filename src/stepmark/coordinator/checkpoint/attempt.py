@@ -4,6 +4,7 @@ import statistics
 from collections.abc import Iterable, Set
 
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.non_finite import keep_finite_checkpoints
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import append_checkpoint
 from stepmark.coordinator.checkpoint.sharing import SharingPlanner, collect_shares, matches_shares
@@ -125,6 +126,11 @@ class CheckpointAttempt:
         self._check_reused_objects(record, storage)
         accepted_lost_keys = self._check_output(record.replace_index(outputs=outputs))
         previous = record.get_newest_checkpoint()
+        record, non_finite = keep_finite_checkpoints(
+            record,
+            [upload.snapshot for upload in self.uploads],
+            has_archive=bool(self._context.config.archive_destination),
+        )
         added = Checkpoint(
             snapshot.step,
             self._generation,
@@ -138,6 +144,7 @@ class CheckpointAttempt:
             environment=snapshot.environment or record.launch.environment or {},
             input_fingerprint=snapshot.input_fingerprint,
             retired_output_sizes=previous.output_sizes[len(parts) :] if previous else (),
+            non_finite=non_finite,
         )
         return (
             append_checkpoint(self._context, record, added)

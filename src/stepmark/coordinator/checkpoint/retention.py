@@ -27,7 +27,7 @@ def append_checkpoint(
             f"the manifest of step {added.step} would have {size} bytes for {len(added.parts)} "
             f"ranks, and its limit is {MAX_FILE_BYTES}"
         )
-    is_milestone = context.config.is_milestone(added.step)
+    is_milestone = replace(context.config, stop_at_step=None).is_milestone(added.step)
     is_skipped = is_milestone and not _has_capacity(context, record, added)
     if is_skipped:
         context.log_event("milestone_skipped", step=added.step)
@@ -43,6 +43,7 @@ def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> Co
     newest = record.checkpoints[-record.get_keep_count() :]
     leases = context.leases
     steps = {*(c.step for c in newest), *leases.list_steps(), leases.archiving_step}
+    steps.update(v.kept_step for c in newest[-1:] for v in c.non_finite if not v.is_pinned)
     kept = (c for c in record.checkpoints if c.pinned or c.is_milestone or c.step in steps)
     return record.replace_index(checkpoints=tuple(kept))
 
