@@ -17,6 +17,8 @@ from stepmark.reader.metrics import iterate_job_metrics
 from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, iterate_commits
 from stepmark.reader.retention import keep_readable
 
+SERVER = "Prometheus server"
+
 
 class MetricFormat(StrEnum):
     PROMETHEUS = "prometheus"
@@ -44,9 +46,12 @@ def write_metrics(
     ] = False,
     accept_lost_output: AcceptLostOutput = False,
     port: Annotated[
-        int | None, Option(min=0, max=65535, help="Serve Prometheus on this port.")
+        int | None,
+        Option(min=0, max=65535, help="Serve Prometheus on this port.", rich_help_panel=SERVER),
     ] = None,
-    bind: Annotated[str, Option(help="The interface to listen on.")] = "127.0.0.1",
+    bind: Annotated[
+        str, Option(help="The interface to listen on.", rich_help_panel=SERVER)
+    ] = "127.0.0.1",
 ) -> None:
     """Write the committed values of worker.log, or print or serve Prometheus metrics."""
     if file_format is MetricFormat.PROMETHEUS:
