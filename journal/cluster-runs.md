@@ -7,6 +7,7 @@ a real network nor a disk and cores for each node. The runs share a limit of 1,0
 |---|---|---|---|
 | What does 32+8 cost against 8+2 in C, L, restore time and repair time, and do holder groups cost anything? | Loopback has no cost for each connection and byte, and 40 holders share one disk. | 44 two-core machines: 32+8 needs 41, and 3 are spares | 65 |
 | Does a job with 400 MB states and no spares survive the loss of 5% of its machines at once? | The states and their copies need 200 GB. | 128 two-core machines, the fewest with 8 parity fragments | 50 |
+| Do send and receive windows win back what wide codes add to C, and with which schedule? | As for the codes; the slowest of many machines sets the step time. | 68 two-core machines, the fewest with two groups of holders and spares | 40, taken from the next row |
 | What are C, to ±0.15 s, and the parts of the preemptible fleet's lost time? | The slowest of many machines sets the step time. | 68 two-core machines | 150 |
 | Does the control plane meet its targets with about 8,000 real ranks? | An emulator shares its cores with the leader, and stores no fragment. | About 1,000 one-core machines, after a rehearsal on a few | 300 |
 | Does the brief's job reach its lost time with default settings? This run has the first claim. | 512 ranks of 400 MB | 537 two-core machines | 370 |
