@@ -20,11 +20,15 @@ class SnapshotFiles:
         self.is_memory_short = self.has_been_short = False
         self.is_full = self.is_hung = False
         self.save_seconds = 0.02
+        self._is_requested = False
         self._lost_indexes: list[int] = []
 
     def update_machine(self, agent) -> None:
-        buffers = agent.machine.buffers
+        buffers, directive = agent.machine.buffers, agent.machine.directive
+        self._is_requested &= not directive.has_group
+        self._is_requested |= directive.bounds_memory
         buffers.is_bounded = self.is_memory_short or agent.cluster.config.snapshot_buffers == 1
+        buffers.is_bounded |= self._is_requested
         self.has_been_short |= buffers.is_bounded
         buffers.allocated_indexes = {i for i, data in enumerate(agent.buffers) if data != EMPTY}
         if self.is_full:

@@ -232,7 +232,8 @@ class BufferState:
         if not self.is_bounded and self.copies.newest_digest:
             self.copies.drop_superseded_copies()
         # Before the ranks are assigned, any snapshot may belong to a set that is yet to commit.
-        if not (self.is_bounded and directive.has_group and has_no_writer) or self.running_restore:
+        is_settled = directive.has_group or directive.bounds_memory
+        if not (self.is_bounded and is_settled and has_no_writer) or self.running_restore:
             return []
         if directive.restore and not self.restored:
             return []

@@ -6,15 +6,12 @@ from stepmark.agent.buffer_files import BufferFiles
 from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_mode import MemoryMode
 from stepmark.agent.memory_reserve import MemoryReserve
-from stepmark.agent.memory_usage import MemoryUsage
+from stepmark.agent.memory_usage import IDLE_BUFFER_BYTES, RESERVED_BYTES, MemoryUsage
 from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.protocol.agent import AgentDirective, Snapshot
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.progress import Progress
-
-IDLE_BUFFER_BYTES = 64 << 10
-"""Each mapping allocates the last page of its buffer, so an unused one is not quite empty."""
 
 
 class MemoryManager:
@@ -28,7 +25,7 @@ class MemoryManager:
         is_reported: bool,
     ) -> None:
         job, descriptors = config.job, [buffer.descriptor for buffer in buffers]
-        self.reserve = MemoryReserve()
+        self._reserve = MemoryReserve()
         self._usage = MemoryUsage(descriptors, job.pack_ranks, job.snapshot_buffers)
         is_bounded, is_forced = machine.buffers.is_bounded, job.snapshot_buffers == 1
         self._mode = MemoryMode(config.agent_count, is_bounded, is_forced)
@@ -55,10 +52,16 @@ class MemoryManager:
             workers.worker.process.pid,
             directive.spare_buffer_size or part_size,
             machine.get_stepping_rank(progress),
-            workers.read_prestarted_bytes() + self.reserve.get_size(),
+            workers.read_prestarted_bytes() + self._reserve.get_size(),
         )
         machine.memory = report if self._is_reported else None
-        if (headroom := self._usage.headroom) is not previous:
+        # The leader's request ends only with an assignment of the ranks that does not repeat it.
+        was_requested = self._mode.is_requested
+        self._mode.is_requested = directive.bounds_memory or (
+            was_requested and not directive.has_group
+        )
+        headroom = self._usage.headroom
+        if headroom is not previous or self._mode.is_requested != was_requested:
             self._mode.update_mode(headroom, has_rank=directive.spare_buffer_size is None)
             self._apply_mode(headroom.part_size)
         while self._files.lost_indexes:
@@ -71,9 +74,16 @@ class MemoryManager:
                 if buffer.measure_allocated_bytes() > IDLE_BUFFER_BYTES
             }
 
+    def resize_reserve(self, size: int) -> None:
+        """The worker may allocate its state before the reserve is freed, so both must fit."""
+        _, growth_bytes, available_bytes = self._usage.headroom
+        room_bytes = 0 if self._mode.is_bounded else available_bytes - growth_bytes - RESERVED_BYTES
+        self._reserve.resize(min(size, room_bytes))
+
     def _apply_mode(self, part_size: int) -> None:
         buffers, is_bounded = self._machine.buffers, self._mode.is_bounded
         if is_bounded != buffers.is_bounded:
+            self.resize_reserve(0)
             self._workers.worker.log_message(
                 "memory is short: snapshots move to the local disk"
                 if is_bounded

@@ -14,6 +14,8 @@ class MemoryMode:
     def __init__(self, agent_count: int, is_bounded: bool, is_forced: bool) -> None:
         """agent_count is the number of ranks that the launcher runs on this machine."""
         self.is_bounded = is_bounded or is_forced
+        self.is_requested = False
+        """By the leader, which needs the memory for another rank."""
         self._agent_count = agent_count
         self._is_forced = is_forced
         self._approved_size = 0
@@ -21,7 +23,8 @@ class MemoryMode:
     def update_mode(self, headroom: Headroom, has_rank: bool) -> None:
         """The ranks of a machine learn their sizes together, and would all count the same room."""
         size = headroom.part_size
-        if self._is_forced or not size:
+        self.is_bounded |= self.is_requested
+        if self._is_forced or self.is_requested or not size:
             return
         is_new_size = has_rank and size > RETURN_MARGIN * self._approved_size
         growth_bytes: float = headroom.growth_bytes

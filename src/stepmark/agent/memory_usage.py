@@ -11,13 +11,14 @@ from typing import NamedTuple
 
 import xxhash
 
-from stepmark.agent.workspaces import PARITY_FRACTION
 from stepmark.protocol.packing import MemoryReport
 from stepmark.protocol.process import list_children
 
 SAMPLE_SECONDS = 1.0
 RESERVED_BYTES = 256 << 20
 """With less room than this beside a rank's projected peak, its machine is short of memory."""
+IDLE_BUFFER_BYTES = 64 << 10
+"""Each mapping allocates the last page of its buffer, so an unused one is not quite empty."""
 TOLERANCE = 0.02
 """The report stays as it is until a size has changed by this fraction, to keep heartbeats small."""
 _CGROUP_FILES = {
@@ -73,11 +74,13 @@ class MemoryUsage:
         self._sample_time = now
         other_pids = {os.getpid(), *list_children(os.getpid())} - {worker_pid}
         other_bytes = sum(_read_process_sizes(pid).get("RssAnon", 0) for pid in other_pids)
-        buffer_bytes = sum(512 * os.fstat(descriptor).st_blocks for descriptor in self._buffers)
+        buffer_sizes = sorted(512 * os.fstat(descriptor).st_blocks for descriptor in self._buffers)
+        buffer_bytes = sum(buffer_sizes)
+        releasable_bytes = sum(size for size in buffer_sizes[:-1] if size > IDLE_BUFFER_BYTES)
         if buffer_bytes < self._buffer_bytes:
             _reset_peak(worker_pid)
         self._buffer_bytes = buffer_bytes
-        peak_bytes, optional_bytes = self._report.peak_bytes, self._report.optional_bytes
+        peak_bytes = self._report.peak_bytes
         if stepping_rank is not None:
             self._worker_peak_bytes = max(self._worker_peak_bytes, _read_tree_peak(worker_pid))
             self._other_peak_bytes = max(self._other_peak_bytes, other_bytes - prestarted_bytes)
@@ -85,8 +88,6 @@ class MemoryUsage:
             full_buffer_bytes = max(buffer_bytes, full_buffer_bytes)
             peak_bytes = self._worker_peak_bytes + self._other_peak_bytes
             peak_bytes += full_buffer_bytes
-            bounded_bytes = int((1 + PARITY_FRACTION) * (part_size or self._worker_peak_bytes))
-            optional_bytes = max(0, full_buffer_bytes - bounded_bytes)
             has_part_size = part_size > 0
         used_bytes = _read_process_sizes(worker_pid).get("RssAnon", 0) + other_bytes + buffer_bytes
         pools = read_available_bytes()
@@ -94,7 +95,14 @@ class MemoryUsage:
         growth_bytes += max(0, self._buffer_count * part_size - buffer_bytes)
         self.headroom = Headroom(part_size, growth_bytes, min(pools.values()) + prestarted_bytes)
         report = MemoryReport(
-            used_bytes, pools, self._may_pack, rank, peak_bytes, has_part_size, optional_bytes
+            used_bytes,
+            pools,
+            self._may_pack,
+            rank,
+            peak_bytes,
+            has_part_size,
+            self._buffer_count,
+            releasable_bytes,
         )
         if not _are_reports_close(self._report, report):
             self._report = report
@@ -103,7 +111,10 @@ class MemoryUsage:
 
 def _are_reports_close(old: MemoryReport, new: MemoryReport) -> bool:
     old_fields, new_fields = ((r.rank, r.has_part_size, [*r.available_bytes]) for r in (old, new))
-    sizes = ((r.used_bytes, r.peak_bytes, *r.available_bytes.values()) for r in (old, new))
+    sizes = (
+        (r.used_bytes, r.peak_bytes, r.releasable_bytes, *r.available_bytes.values())
+        for r in (old, new)
+    )
     return old_fields == new_fields and all(
         math.isclose(first, second, rel_tol=TOLERANCE) for first, second in zip(*sizes, strict=True)
     )

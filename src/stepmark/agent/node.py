@@ -157,9 +157,8 @@ class AgentNode:
             self._handle_directive(event.message)
 
     def _handle_directive(self, directive: AgentDirective) -> None:
-        if directive.spare_buffer_size or (
-            directive.restore and not self._machine.buffers.restored
-        ):
+        is_restoring = directive.restore and not self._machine.buffers.restored
+        if is_restoring or directive.spare_buffer_size or directive.bounds_memory:
             self._memory.update_machine(self._workers.read_progress(), directive)
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is not directive:
@@ -263,14 +262,14 @@ class AgentNode:
 
     def _resize_reserve(self, directive: WorkerDirective) -> None:
         if directive.assignment:
-            self._memory.reserve.resize(0)
+            self._memory.resize_reserve(0)
         elif size := directive.spare_buffer_size:
             self._reserve_state_memory(size)
 
     def _reserve_state_memory(self, size: int) -> None:
         # A worker that is larger than its libraries holds a module-level state already.
         excess = max(0, self._workers.worker.read_private_bytes() - LIBRARY_BYTES)
-        self._memory.reserve.resize(size - excess)
+        self._memory.resize_reserve(size - excess)
 
     def _post_restore_error(self, text: str) -> None:
         def report_error() -> None:

@@ -9,10 +9,9 @@ from pathlib import Path
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import Workspace
 from stepmark.parts.shared_buffer import SharedBuffer
+from stepmark.protocol.packing import PARITY_FRACTION
 
 RESIDENT_BYTES = 16 << 20
-PARITY_FRACTION = 0.25
-"""Of a part's size: the memory that a download may use for parity, when memory is short."""
 
 
 class BufferWorkspace(Workspace):

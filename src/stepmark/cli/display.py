@@ -19,7 +19,7 @@ from stepmark.cli.streams import (
     write_line,
     write_line_without_timeout,
 )
-from stepmark.protocol.control import JobStatus, PrestartStatus, RankTimes, TimeProfile
+from stepmark.protocol.control import JobStatus, NodeStatus, PrestartStatus, RankTimes, TimeProfile
 from stepmark.protocol.lost_variables import describe_lost_variables
 from stepmark.protocol.non_finite import describe_non_finite
 from stepmark.protocol.prestart import NOTABLE_SETUP_SECONDS
@@ -84,6 +84,21 @@ def format_prestart(status: PrestartStatus) -> list[str]:
     return [
         f"set-up: {seconds}; prestarted on {status.ready_count} of {agents}",
         *(f"warning: {name} has no prestarted process: {text}" for name, text in errors),
+    ]
+
+
+def format_snapshot_locations(nodes: Iterable[NodeStatus]) -> list[str]:
+    bounded = [node for node in nodes if node.snapshot_location == "disk"]
+    if not bounded:
+        return []
+    machines = join_names({node.machine for node in bounded})
+    errors = {n.machine: n.snapshot_disk_error for n in bounded if n.snapshot_disk_error}
+    return [
+        f"memory: one snapshot buffer on {machines}; other snapshots are on the local disk",
+        *(
+            f"warning: {machine} has no snapshot on its disk, so recoveries may be slower: {text}"
+            for machine, text in list(errors.items())[:MAX_LISTED_NAMES]
+        ),
     ]
 
 

@@ -19,6 +19,7 @@ from stepmark.cli.display import (
     format_non_finite,
     format_prestart,
     format_profile,
+    format_snapshot_locations,
     format_status_line,
     format_unsaved_variables,
     warn_of_lost_variables,
@@ -108,6 +109,7 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
             lines.append(f"packed: for lack of spares, further ranks run on {join_names(packed)}")
     if errors := {node.name: node.disk_error for node in status.nodes if node.disk_error}:
         lines.append(f"disks: {describe_disk_errors(errors)}")
+    lines += format_snapshot_locations(status.nodes)
     lines += format_launch_warnings(status)
     lines += format_prestart(status.prestart)
     lines += format_failures(status)

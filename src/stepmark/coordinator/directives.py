@@ -60,6 +60,7 @@ class DirectiveInputs:
     """An adoption has their objects, so they get no permit."""
     adopted_restores: Mapping[int, Restore] | None = None
     """By rank. They replace the parts of the newest checkpoint."""
+    bounded_machines: Set[str] = frozenset()
 
 
 class _DeltaBases(NamedTuple):
@@ -314,6 +315,7 @@ def _build_directive(
         spare_buffer_size=buffer_size if is_spare else None,
         is_last=inputs.is_last,
         has_deadline=inputs.has_deadline,
+        bounds_memory=machine in inputs.bounded_machines,
         is_resize_pending=bool(assignment and assignment.world_size != record.get_worker_count()),
         paced_placement=paced_placement,
         next_permit=inputs.next_permit if assignment else None,

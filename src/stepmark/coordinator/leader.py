@@ -471,5 +471,6 @@ class Leader:
             self.drains.plan.has_deadline or adoption is not None,
             stored_ranks=adoption.stored_ranks if adoption else frozenset(),
             adopted_restores=adoption.restores if adoption else None,
+            bounded_machines=self.formation.packing.bounded_machines,
         )
         self._directives.send(now, inputs)

@@ -8,6 +8,7 @@ from stepmark.coordinator.recovery.outages import list_stalled_readers
 from stepmark.coordinator.scheduling.launches import list_finished_launchers, list_launcher_ids
 from stepmark.coordinator.scheduling.requirements import list_refusals
 from stepmark.coordinator.time_profile import create_profile
+from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import Role
 from stepmark.protocol.control import JobState, JobStatus, NodeStatus, PrestartStatus, TimeProfile
 from stepmark.protocol.text import format_count, get_natural_order, join_names
@@ -115,10 +116,18 @@ def list_nodes(context: CoordinatorContext, leader: Leader | None) -> tuple[Node
         for n, r in registry.storage.items()
     ]
     nodes += [
-        _describe_node("agent", report.info, assignments[key].rank if key in assignments else None)
+        _describe_agent(report, assignments[key].rank if key in assignments else None)
         for key, report in registry.agents.items()
     ]
     return tuple(sorted(nodes, key=lambda node: (node.role, get_natural_order(node.name))))
+
+
+def _describe_agent(report: AgentReport, rank: int | None) -> NodeStatus:
+    return replace(
+        _describe_node("agent", report.info, rank),
+        snapshot_location="disk" if report.is_memory_bounded else "memory",
+        snapshot_disk_error=report.snapshot_disk_error,
+    )
 
 
 def _describe_node(

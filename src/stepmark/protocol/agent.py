@@ -234,6 +234,8 @@ class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True):
     keeps_placements: bool = False
     """The placements are left out, because a directive that the agent has reported had them."""
     outlook: JobOutlook = JobOutlook()
+    bounds_memory: bool = False
+    """Keep one snapshot buffer in memory, because the machine takes another rank."""
 
     def restore_placements(self, previous: "AgentDirective") -> "AgentDirective":
         if not self.keeps_placements:

@@ -65,6 +65,10 @@ class NodeStatus(Struct, frozen=True):
     failure_domain: str = ""
     disk_error: str = ""
     launch_id: int = 0
+    snapshot_location: str = ""
+    """Of an agent: "memory", or "disk" if it keeps only one snapshot buffer in memory."""
+    snapshot_disk_error: str = ""
+    """Why that disk holds no snapshots."""
 
 
 class RankTimes(Struct, frozen=True):

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+PARITY_FRACTION = 0.25
+"""Of a part's size: the memory that a download may use for parity, when memory is short."""
 _NAME_INFIX = "/extra-agent-"
 
 
@@ -18,8 +20,10 @@ class MemoryReport(Struct, frozen=True, array_like=True):
     """The projected peak of the agent, its workers and its buffers."""
     has_part_size: bool = True
     """Otherwise peak_bytes assumes that a snapshot is as large as the worker's memory."""
-    optional_bytes: int = 0
-    """Of peak_bytes, the buffers that the agent gives up when the machine is short of memory."""
+    buffer_count: int = 1
+    """Of the snapshot buffers in peak_bytes. With bounded memory, the agent keeps only one."""
+    releasable_bytes: int = 0
+    """Of used_bytes, those of all buffers but the largest."""
 
 
 def format_extra_agent_name(machine: str, index: int) -> str:

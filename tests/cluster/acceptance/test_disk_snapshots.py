@@ -64,6 +64,8 @@ def test_buffers_follow_the_available_memory_and_a_torn_one_is_loaded_from_the_d
     wait_until(lambda: len(list_large_buffers(pid)) < 3, cluster.read_log)
     run_steps(job, range(10, 20))
     wait_until(lambda: len(list_large_buffers(pid)) == 1, cluster.read_log)
+    assert cluster.find_node(snapshot_location="disk").rank == 1
+    assert b"memory: one snapshot buffer on" in job.call("status").stdout
     generation = cluster.get_status().generation
     set_step = cluster.read_events("snapshot")[-1]["step"]
     with list_large_buffers(pid)[0].open("r+b") as buffer:

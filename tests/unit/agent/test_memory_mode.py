@@ -1,5 +1,7 @@
 """When an agent moves its snapshots to the disk, and back."""
 
+import pytest
+
 from stepmark.agent.memory_mode import MemoryMode
 from stepmark.agent.memory_usage import RESERVED_BYTES, Headroom
 
@@ -36,3 +38,9 @@ def test_small_part_stays_in_memory_unless_the_mode_is_forced():
 
 def test_restarted_agent_keeps_its_mode_until_it_knows_the_part_size():
     assert is_bounded(MemoryMode(1, True, False), 0, GIGABYTE, part_size=0)
+
+
+@pytest.mark.xfail(strict=True, reason="Limit: a launcher knows only its own ranks' growth")
+def test_two_commands_do_not_count_the_same_room():
+    modes = [MemoryMode(1, False, False) for _ in range(2)]
+    assert any(is_bounded(mode, 2 * GIGABYTE, 3 * GIGABYTE) for mode in modes)

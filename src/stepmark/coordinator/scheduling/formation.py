@@ -110,6 +110,10 @@ class GroupFormation:
         if len(process_ids := placement.list_started_agents()) < record.world_size:
             self.message = "waiting for a node"
             return {}
+        self.packing.bounded_machines = placement.bounded_machines
+        if machines := placement.list_unready_machines():
+            self.message = f"waiting for {join_names(machines)} to free memory for another rank"
+            return {}
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         fingerprint = record.index.input_fingerprint
         if checkpoint is None and not fingerprint:

@@ -2,10 +2,10 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from stepmark.protocol.agent import AgentReport
-from stepmark.protocol.packing import MemoryReport
+from stepmark.protocol.packing import PARITY_FRACTION, MemoryReport
 from stepmark.quorum.record import ControlRecord
 
 MEGABYTE = 10**6
@@ -69,3 +69,22 @@ class MemoryPools:
 
 def get_used_bytes(report: AgentReport) -> int:
     return report.memory.used_bytes if report.memory else 0
+
+
+def list_bounded_peaks(
+    record: ControlRecord, agents: Iterable[AgentReport], peaks: Sequence[int]
+) -> list[int]:
+    """Return each rank's peak with one snapshot buffer. Without its part's size, that is peaks."""
+    checkpoint = record.get_newest_checkpoint()
+    if checkpoint is None or len(checkpoint.parts) != len(peaks):
+        return list(peaks)
+    buffer_count = min((r.memory.buffer_count for r in agents if r.memory), default=1)
+    released_copies, kept_copies = buffer_count - 1 - PARITY_FRACTION, 2 + PARITY_FRACTION
+    return [
+        min(peak, math.ceil(max(peak - released_copies * part.size, kept_copies * part.size)))
+        for peak, part in zip(peaks, checkpoint.parts, strict=True)
+    ]
+
+
+def has_released_buffers(report: AgentReport) -> bool:
+    return report.is_memory_bounded and not (report.memory and report.memory.releasable_bytes)

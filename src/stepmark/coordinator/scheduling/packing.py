@@ -3,6 +3,7 @@
 Invariants:
 - A machine runs at most as many extra agents as regular ones.
 - An extra agent gets a rank only if every rank that shares its memory can reach its peak.
+  If that needs bounded memory, the machine's agents first release their other snapshot buffers.
 - An agent that has a rank, or may hold a local snapshot, is never ended.
 
 See journal/packed-ranks.md.
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_launch_recorded, list_accepted_changes
-from stepmark.coordinator.scheduling.memory import MEGABYTE
+from stepmark.coordinator.scheduling.memory import MEGABYTE, list_bounded_peaks
 from stepmark.coordinator.scheduling.rank_fitting import (
     RankFitter,
     RankPlacement,
@@ -45,6 +46,8 @@ class Packing:
         """The extra agents that the launchers must run. They end all others."""
         self.message = ""
         """Why the missing ranks have no machine."""
+        self.bounded_machines = frozenset[str]()
+        """Their agents must keep only one snapshot buffer in memory."""
         self._context = context
         self._requests: dict[str, tuple[str, float]] = {}
         """By name: the machine of each agent that has yet to report, and the request's time."""
@@ -114,8 +117,9 @@ class Packing:
         awaited_ranks = set(vacant_ranks[: len(self._list_restarting_agents(excluded))])
         ranks = [rank for rank in ranks if rank not in awaited_ranks]
         extra_slots = self.list_extra_slots(record, usable)
+        bounded_peaks = list_bounded_peaks(record, registry.agents.values(), peaks)
         for preferred in (slots, {}):  # A small rank may occupy the only slot for a large one.
-            fitter = RankFitter(registry.agents.values(), peaks, regular)
+            fitter = RankFitter(registry.agents.values(), peaks, regular, bounded_peaks)
             placement = fitter.fit_ranks(ranks, extra_slots, preferred, displaced_ranks)
             if not placement.unplaced_peaks:
                 break
