@@ -1,0 +1,136 @@
+"""Runs the optimizer updates of one call of `fit` as the job's steps."""
+
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Any
+
+from stepmark.data.source import EndOfInput
+from stepmark.errors import UsageError
+from stepmark.integrations.lightning.job_state import declare_state
+from stepmark.integrations.lightning.logger import JobLogger
+from stepmark.integrations.torch import TorchLoader
+from stepmark.integrations.torch.batch_reader import get_length
+from stepmark.integrations.torch.loader_components import has_own_order
+from stepmark.integrations.torch.window_loader import WindowLoader
+from stepmark.worker.loop_options import LoopOptions
+from stepmark.worker.worker import Worker, open_loop
+
+_UNBOUNDED_BATCH_COUNT = 10**12
+"""Bounds a job without max_epochs, which `should_stop` or max_steps ends."""
+
+
+class CurrentWindow:
+    """Lightning's training loader. It has the length of an epoch, but only this step's batches."""
+
+    def __init__(self, loader: Any, batch_limit: int | float) -> None:
+        self.loader = loader
+        self.dataset, self.batch_size = loader.dataset, loader.batch_size
+        self.batches: deque[Any] = deque()
+        length = get_length(loader)
+        if length is None and not isinstance(batch_limit, int):
+            raise UsageError(
+                "the training loader has no __len__; pass limit_train_batches, the number of "
+                "batches that every rank reads in each epoch"
+            )
+        self._length = int(batch_limit) if length is None else length
+
+    def __len__(self) -> int:
+        return self._length
+
+    def __iter__(self) -> Iterator[Any]:
+        while True:
+            yield self.batches.popleft()
+
+
+class FitSteps:
+    """A step lasts from one update's first batch to the next one's, with every hook between."""
+
+    def __init__(
+        self,
+        worker: Worker,
+        trainer: Any,
+        window: CurrentWindow,
+        logger: JobLogger,
+        own_state: dict[str, Any],
+        options: LoopOptions,
+    ) -> None:
+        """Restore the newest checkpoint into the Trainer."""
+        self._worker, self._trainer, self._window, self._logger = worker, trainer, window, logger
+        self._in_step = False
+        self._next_position = (0, 0)
+        job = declare_state(trainer)
+        if shared_keys := job.state.keys() & own_state.keys():
+            raise UsageError(f"state has the Trainer's own keys {sorted(shared_keys)}; rename them")
+        own_state.update(job.state)  # The job may assign to its keys in a step.
+        self._source = self._create_source(options)
+        options = replace(
+            options,
+            unverified_keys=[*options.unverified_keys, *job.unverified_keys],
+            process_local=[*options.process_local, *job.process_local],
+        )
+        self._loop = open_loop(worker, own_state, self._source, options, job.framework_objects)
+
+    def begin_step(self) -> bool:
+        """End the current step and begin the next. Return False if the job has no further one."""
+        self._end_step()
+        if self._loop.is_at_end():
+            return False
+        try:
+            batch = self._loop.begin_step()
+        except EndOfInput:
+            return False
+        self._in_step = True
+        self._window.batches.extend(batch.records)
+        self._next_position = self._source.locate_step(batch.step)
+        self._logger.begin_step(batch.step)
+        return True
+
+    def prepare_batch(self) -> bool:
+        """Call it before Lightning fetches a batch. Return False if there is none."""
+        if not (self._window.batches or self.begin_step()):
+            return False
+        fit_loop = self._trainer.fit_loop
+        epoch, index = self._trainer.current_epoch, fit_loop.batch_idx + 1
+        if (epoch, index) != self._next_position:
+            raise UsageError(
+                f"Lightning asks for batch {index} of epoch {epoch}, but the next one is batch "
+                f"{self._next_position[1]} of epoch {self._next_position[0]}. A job cannot skip "
+                "the rest of an epoch, as by returning -1 from on_train_batch_start"
+            )
+        self._next_position = epoch, index + 1
+        return True
+
+    def close(self) -> None:
+        """Return once the final checkpoint has committed."""
+        if self._in_step and self._loop.step + 1 < self._source.get_step_count():
+            self._worker.finish()
+        self._end_step()
+        self._loop.close()
+
+    def _end_step(self) -> None:
+        if self._in_step:
+            self._in_step = False
+            self._logger.end_step()
+            self._loop.end_step()
+
+    def _create_source(self, options: LoopOptions) -> WindowLoader:
+        trainer, loader = self._trainer, self._window.loader
+        batch_count = trainer.num_training_batches
+        epochs = trainer.max_epochs
+        source = TorchLoader(
+            loader,
+            _UNBOUNDED_BATCH_COUNT // batch_count if epochs == -1 else epochs,
+            max_batches=batch_count,
+            endless=batch_count != get_length(loader),
+            process_local=[*options.process_local, *_list_seekable_names(loader)],
+        )
+        # With manual optimization, a batch may take any number of optimizer steps.
+        has_step_limit = trainer.max_steps != -1 and trainer.lightning_module.automatic_optimization
+        max_steps = trainer.max_steps if has_step_limit else None
+        return WindowLoader(source, trainer.accumulate_grad_batches, max_steps)
+
+
+def _list_seekable_names(loader: Any) -> list[str]:
+    """The iterator of PyTorch's own sampler follows from the epoch, so a resume may seek in it."""
+    return [] if has_own_order(loader) else ["iterator"]

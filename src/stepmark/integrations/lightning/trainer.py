@@ -1,0 +1,89 @@
+"""The Trainer that a job creates in place of Lightning's."""
+
+from collections.abc import Collection
+from typing import Any
+
+import lightning
+
+from stepmark.errors import UsageError
+from stepmark.integrations.lightning.checkpoint_files import set_default_directories
+from stepmark.integrations.lightning.environment import configure_ranks, prepare_data
+from stepmark.integrations.lightning.logger import JobLogger
+from stepmark.integrations.lightning.loops import FitLoop
+from stepmark.integrations.lightning.options import check_options
+from stepmark.integrations.lightning.steps import CurrentWindow, FitSteps
+from stepmark.worker.loop_options import LoopOptions
+from stepmark.worker.worker import Worker
+
+
+class Trainer(lightning.Trainer):
+    """A `lightning.Trainer` whose `fit` resumes from the job's newest checkpoint, bit for bit.
+
+    One step of the job is one optimizer update, with the validation and the hooks that follow it.
+    The other keyword arguments are Lightning's.
+
+    Args:
+        worker: The argument of the job's function.
+        state: A dict of further values that a step changes. `fit` adds the Trainer's to it.
+        unverified_keys: As for `worker.steps`.
+        process_local: As for `worker.steps`, and for the TorchLoader of the training data.
+        save_variables: As for `worker.steps`.
+    """
+
+    fit_loop: FitLoop
+
+    def __init__(
+        self,
+        worker: Worker,
+        *,
+        state: dict[str, Any] | None = None,
+        unverified_keys: Collection[str] = (),
+        process_local: Collection[str] = (),
+        save_variables: bool = True,
+        **arguments: Any,
+    ) -> None:
+        if not isinstance(worker, Worker):
+            raise UsageError(f"worker must be a stepmark.Worker, got {type(worker).__name__}")
+        if not isinstance(state, dict | None):
+            raise UsageError(f"state must be a dict, got {type(state).__name__}")
+        self._options = LoopOptions(unverified_keys, process_local, save_variables)
+        super().__init__(**configure_ranks(worker, arguments))
+        self._worker, self._own_state = worker, {} if state is None else state
+        self._job_logger = JobLogger(worker)
+        self.loggers = [*self.loggers, self._job_logger]
+        self.fit_loop = FitLoop(self, self._open_steps)
+        vars(self._data_connector)["prepare_data"] = self._prepare_run
+        # Lightning's handler would run a collective on SIGTERM, and end the job as a failure.
+        vars(self._signal_connector)["register_signal_handlers"] = lambda: None
+        # `self.log(..., sync_dist=True)` calls it, possibly with a clock reading.
+        vars(self.strategy)["reduce"] = worker.unverified()(self.strategy.reduce)
+
+    def fit(
+        self,
+        model: Any,
+        train_dataloaders: Any = None,
+        val_dataloaders: Any = None,
+        datamodule: Any = None,
+        ckpt_path: Any = None,
+        weights_only: bool | None = None,
+    ) -> None:
+        """Return once the final checkpoint has committed."""
+        if ckpt_path is not None or self.ckpt_path is not None:
+            raise UsageError(
+                f"ckpt_path={ckpt_path or self.ckpt_path!r} is not supported, because Stepmark "
+                "resumes the job. To begin with that file's weights, use load_from_checkpoint"
+            )
+        if self.fit_loop.steps:
+            raise UsageError("fit was called twice on one Trainer; pass a larger max_epochs")
+        super().fit(model, train_dataloaders, val_dataloaders, datamodule, None, weights_only)
+
+    def _prepare_run(self) -> None:
+        """Lightning calls it after it has attached the module's callbacks, and before `setup`."""
+        check_options(self)
+        set_default_directories(self)
+        prepare_data(self._worker, self)
+
+    def _open_steps(self, window: CurrentWindow) -> FitSteps:
+        return FitSteps(
+            self._worker, self, window, self._job_logger, self._own_state, self._options
+        )

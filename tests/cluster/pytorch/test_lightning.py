@@ -1,0 +1,108 @@
+"""Lightning's Trainer through kills, against runs without faults and against Lightning alone."""
+
+import difflib
+import json
+import os
+import runpy
+import subprocess
+import sys
+from importlib.util import find_spec
+from unittest.mock import Mock
+
+import pytest
+
+from stepmark import UsageError, Worker
+from tests.cluster.harness import TIMEOUT_SECONDS, read_command_output, run_command
+from tests.cluster.pytorch.gates import REPOSITORY
+from tests.ports import allocate_port_ranges
+
+pytestmark = pytest.mark.skipif(not find_spec("lightning"), reason="needs lightning")
+JOBS = REPOSITORY / "tests/cluster/pytorch/lightning_jobs.py"
+EXAMPLES = REPOSITORY / "examples/lightning"
+OPTIONS = {"storage_nodes": 3, "checkpoint_seconds": 3600, "step_timeout": 3600}
+
+
+def remove_clocks(rows):
+    ignored = ("clock", "step", "rank", "unix_time")
+    rows = [{name: value for name, value in row.items() if name not in ignored} for row in rows]
+    return list(filter(None, rows))
+
+
+def run_job(cluster, workers, kills=(), **settings):
+    """Return the job's result, and what it has logged."""
+    (directory := cluster.run_dir.with_suffix(".files")).mkdir()
+    argument = json.dumps(settings | {"directory": str(directory), "kills": kills})
+    cluster.run(f"{JOBS}:train", argument, workers=workers, restart_limit=100, **OPTIONS)
+    failures = [event["ranks"] for event in cluster.read_events("failure")]
+    assert failures == [[rank] for _, rank in kills]
+    assert len(list(directory.glob("prepared-*"))) == workers
+    lines = read_command_output("metrics", "--format", "jsonl", "--dir", cluster.run_dir)
+    rows = remove_clocks(map(json.loads, lines.splitlines()))
+    return json.loads((directory / "result.json").read_text()), rows
+
+
+def run_lightning_alone(directory, workers, **settings):
+    directory.mkdir()
+    argument = json.dumps(settings | {"directory": str(directory), "workers": workers})
+    environment = os.environ | {
+        "OMP_NUM_THREADS": "1",
+        "MASTER_PORT": str(allocate_port_ranges(1, 1)[0]),
+        "GLOO_SOCKET_IFNAME": "lo",
+    }
+    command = [sys.executable, JOBS, argument]
+    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS, env=environment)
+    rows = remove_clocks(json.loads((directory / "metrics.json").read_text()))
+    return json.loads((directory / "result.json").read_text()), rows
+
+
+ACCUMULATION = {"accumulate_grad_batches": 2}
+
+
+def test_job_with_kills_equals_lightning_alone(cluster, tmp_path):
+    """A sum of two terms has one order, and the job has no global draws. An epoch has 4 steps."""
+    settings = {"stop_after": 2, "trainer": ACCUMULATION | {"max_epochs": 5}}
+    result, rows = run_job(cluster, 2, [[7, 1]], **settings)
+    assert (result, rows) == run_lightning_alone(tmp_path / "plain", 2, **settings)
+    assert result["counters"] == [12, 3, 2]
+    assert [row["epoch"] for row in rows if "loss_epoch" in row] == [0, 1, 2]
+
+
+def test_random_job_on_three_ranks_is_exact_after_a_kill(create_cluster):
+    settings = {"noise": 0.1, "loader_processes": 1, "trainer": ACCUMULATION}
+    expected = run_job(create_cluster("clean"), 3, **settings)
+    assert run_job(create_cluster(), 3, [[5, 2]], **settings) == expected
+
+
+def test_example_exports_its_weights(cluster, tmp_path, monkeypatch):
+    from safetensors.torch import load_file
+
+    plain, port = ((EXAMPLES / name).read_text() for name in ("trainer_plain.py", "trainer.py"))
+    changes = difflib.ndiff(plain.splitlines(), port.splitlines())
+    assert sum(line.startswith("+ ") and line != "+ " for line in changes) <= 5
+    monkeypatch.chdir(tmp_path)
+    cluster.run(f"{EXAMPLES}/trainer.py:train", workers=1, **OPTIONS)
+    run_command("export", tmp_path / "trained", "--weights", "model", "--dir", cluster.run_dir)
+    weights = load_file(tmp_path / "trained/model.safetensors")
+    digest = runpy.run_path(EXAMPLES / "common.py")["compute_digest"](weights)
+    assert f"FINAL step 96 {digest}" in cluster.read_log()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "name"),
+    [
+        ({"strategy": "ddp_spawn"}, "strategy='ddp_spawn'"),
+        ({"accelerator": "gpu"}, "accelerator='gpu'"),
+        ({"devices": 3}, "devices=3"),
+        ({"max_time": "00:01:00:00"}, "max_time"),
+        ({"reload_dataloaders_every_n_epochs": 1}, "reload_dataloaders_every_n_epochs"),
+        ({"val_check_interval": "00:00:10:00"}, "val_check_interval"),
+    ],
+)
+def test_unsupported_option_is_refused_by_name(arguments, name, tmp_path):
+    from stepmark.integrations.lightning import Trainer
+    from tests.cluster.pytorch.lightning_jobs import Classifier, PointData
+
+    worker = Mock(Worker, world_size=1, rank=0, unverified=lambda: lambda function: function)
+    with pytest.raises(UsageError, match=name):
+        trainer = Trainer(worker, default_root_dir=tmp_path, max_epochs=1, **arguments)
+        trainer.fit(Classifier({}), PointData({}))
