@@ -134,6 +134,10 @@ def create_job_config(
             rich_help_panel=RESUME,
         ),
     ] = None,
+    stop_at_step: Annotated[
+        int | None,
+        Option(min=1, help="Stop with a checkpoint of exactly this step.", rich_help_panel=RESUME),
+    ] = None,
     accept_bare_majority: Annotated[
         bool,
         Option(
@@ -276,6 +280,7 @@ def create_job_config(
         trial_restore_seconds=trial_restore_seconds if trial_restore else None,
         prestart=prestart,
         continue_after=continue_after,
+        stop_at_step=stop_at_step,
         data_fragments=data_fragments,
         parity_fragments=parity_fragments,
         upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,

@@ -15,6 +15,7 @@ from stepmark.exchange.arrays import BFLOAT16, Array, view_as_array
 from stepmark.protocol.non_finite import describe_origin
 from stepmark.quorum.non_finite import SUM_NAME, NonFiniteValue
 
+ListValues = Callable[[], Iterable[object]]
 MAX_RECORD_IDS = 16
 MAX_LASTING_METRICS = 8
 MAX_WARNINGS = 10
@@ -29,7 +30,7 @@ def _bound_magnitude(value: object) -> tuple[float, int]:
     """
     if type(value) is float:
         return abs(value) / sys.float_info.max if math.isfinite(value) else math.inf, 8
-    viewed = view_as_array(value)
+    viewed = None if isinstance(value, int | dict | list | tuple) else view_as_array(value)
     if viewed is None or not viewed[1].size:
         return 0.0, 0
     is_bfloat16, array = viewed[0].dtype == BFLOAT16, viewed[1].ravel("K")
@@ -104,8 +105,8 @@ class FinitenessMonitor:
             elif name in self._lasting:
                 self._step_results.setdefault(name, True)
 
-    def begin_sum(self, inputs: Iterable[object]) -> Callable[[Iterable[object]], None]:
-        """Check this rank's terms, and return the function to call with the results.
+    def begin_sum(self, inputs: Iterable[object]) -> Callable[[ListValues], None]:
+        """Check this rank's terms, and return the function to call once the results exist.
 
         The results are read only if the terms are large enough to overflow, or during a series.
         """
@@ -117,11 +118,11 @@ class FinitenessMonitor:
         if bound == math.inf:
             self._add_value(SUM_NAME, order + 1, size)
 
-        def check_results(results: Iterable[object]) -> None:
+        def check_results(list_results: ListValues) -> None:
             may_overflow = 2 * bound * self._world_size >= 1
             if bound == math.inf or not (may_overflow or SUM_NAME in self._lasting):
                 return
-            if _bound_magnitudes(results)[0] == math.inf:
+            if _bound_magnitudes(list_results())[0] == math.inf:
                 self._add_value(SUM_NAME, order + 2, size)
             else:
                 with self._lock:

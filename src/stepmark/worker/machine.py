@@ -181,7 +181,8 @@ class WorkerMachine:
         if (control & DUE or is_requested) and self._permit and not control & NOT_READY:
             self._observe_directive()
             local = control & (LOCAL | HOLD) == LOCAL and not is_requested
-            yield self._open_attempt(self._permit, held=bool(control & HOLD), local=local)
+            held = bool(control & HOLD) or self.step == self._config.stop_at_step
+            yield self._open_attempt(self._permit, held=held, local=local)
             if not self._config.replay_check:
                 yield from self._end_reference()
 

@@ -23,6 +23,7 @@ from stepmark.worker.session import Session
 
 IMPORTS_KEY = "<imports>"
 """A snapshot's cursor field is {IMPORTS_KEY: record, "cursor": cursor}, or only the cursor."""
+NON_FINITE_KEY = "<non-finite>"
 
 
 class Snapshots:
@@ -95,6 +96,7 @@ class Snapshots:
         if not (isinstance(saved_cursor, dict) and IMPORTS_KEY in saved_cursor):
             return saved_cursor
         self._session.program.restore_record(saved_cursor[IMPORTS_KEY])
+        self._session.finiteness.restore_state(saved_cursor.get(NON_FINITE_KEY, ()))
         return saved_cursor["cursor"]
 
     def take_snapshot(self, action: TakeSnapshot, cursor: object) -> None:
@@ -106,6 +108,8 @@ class Snapshots:
         check_accelerate_size(session.assignment.world_size)
         cursor = {IMPORTS_KEY: session.program.capture_record(), "cursor": cursor}
         cursor |= self._phases.encode_records()
+        if lasting_values := session.finiteness.save_state():
+            cursor[NON_FINITE_KEY] = lasting_values
         capture, output = self._state.capture_snapshot(cursor), machine.output
         state_size = capture.size_bytes
         tail_size = 0 if output.is_full_segment() else len(output.data)
@@ -147,6 +151,7 @@ class Snapshots:
             named_code=tuple(dict.fromkeys(self._phases.named_code + self._state.named_code)),
             unsaved_variables=tuple(names := self._state.changed_names),
             process_local=tuple(self._state.declarations.names) if names else (),
+            non_finite=session.finiteness.list_values(),
             needs_trial=self._state.needs_trial,
         )
         self.copier.call_when_copied(partial(self._report_snapshot, snapshot, time.perf_counter()))

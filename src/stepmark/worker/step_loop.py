@@ -129,6 +129,7 @@ class StepLoop(Generic[BatchT]):
         self._update_step_count()
         session.check_fence()
         self._replay.begin_step(batch)
+        session.finiteness.begin_step(session.step, batch)
         self.in_step = True
         if session.step_observer:
             session.step_observer.begin_step(session)
@@ -142,6 +143,7 @@ class StepLoop(Generic[BatchT]):
         if session.step_observer:
             session.step_observer.end_step(session)
         self.in_step = False
+        session.finiteness.end_step()
         self._state.check_first_step()
         reshard_modules()
         session.check_fence()

@@ -148,9 +148,12 @@ class Worker:
         and shape on all ranks, at most 2 GiB, and no booleans. The integer 0 is accepted beside any
         scalar. The sum is a new value. Its order of addition depends only on the ranks.
         """
+        nodes = list_nodes(value)
         total: ValueT = self._run_collective(
-            value, lambda g, step, bits: g.all_reduce(value, step, bits), list_nodes(value)
+            value, lambda g, step, bits: g.all_reduce(value, step, bits), nodes
         )
+        check_results = self._session.finiteness.begin_sum(nodes.values())
+        check_results(lambda: list_nodes(total).values())
         return total
 
     def all_gather(self, value: ValueT) -> list[ValueT]:
@@ -186,6 +189,7 @@ class Worker:
         session = self._session
         if numbers := convert_metrics(values):
             session.machine.output.append_metrics(MetricRecord(session.step, time.time(), numbers))
+            session.finiteness.check_metrics(numbers)
 
     def request_checkpoint(self) -> None:
         """Ask for a checkpoint, from any one rank. It does not block.

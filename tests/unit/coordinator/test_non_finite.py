@@ -30,7 +30,7 @@ def run_job(get_term, get_metrics=lambda step, rank: {}, step_count=100, restore
                 monitors[rank].restore_state(monitor.save_state())
                 monitor = monitors[rank]
             monitor.begin_step(step, None)
-            monitor.begin_sum([terms[rank]])([total])
+            monitor.begin_sum([terms[rank]])([total].copy)
             monitor.check_metrics(get_metrics(step, rank))
             monitor.end_step()
         if step % 10 == 9:

@@ -92,7 +92,7 @@ class CollectiveThread:
             inputs = inputs if is_repeatable(inputs) else ()
             self._session.hashers.add_checksum(checksum := Future())
         outcome: Any = torch.futures.Future()
-        collectives = TensorCollectives(self.group, self._session.step)
+        collectives = TensorCollectives(self.group, self._session.step, self._session.finiteness)
 
         def run_collective() -> None:
             message, input_checksum = None, 0

@@ -14,6 +14,7 @@ from torch.distributed import ReduceOp
 
 from stepmark.exchange.arrays import Array, view_tensor, view_tensor_memory
 from stepmark.exchange.shares import ShareGroup
+from stepmark.worker.finiteness import FinitenessMonitor
 
 _COMBINERS: dict[Any, Callable[[torch.Tensor, torch.Tensor], torch.Tensor]] = {
     ReduceOp.SUM: torch.add,
@@ -29,8 +30,11 @@ _COMBINERS: dict[Any, Callable[[torch.Tensor, torch.Tensor], torch.Tensor]] = {
 class TensorCollectives:
     """One step's view of a group. Checkpoint control travels with the worker's own collectives."""
 
-    def __init__(self, group: ShareGroup, step: int) -> None:
+    def __init__(
+        self, group: ShareGroup, step: int, finiteness: FinitenessMonitor | None = None
+    ) -> None:
         self._group = group
+        self._finiteness = finiteness or FinitenessMonitor(group.rank, group.world_size)
         self._step = step
 
     def all_reduce(self, tensor: torch.Tensor, operation: Any) -> None:
@@ -51,11 +55,15 @@ class TensorCollectives:
                 torch.sparse_coo_tensor(indices, values, own.shape, check_invariants=True)
                 for indices, values in parts
             ]
+            check_results = self._finiteness.begin_sum([own.values()])
             tensor.copy_(functools.reduce(torch.add, terms).coalesce())
+            check_results(lambda: [tensor.coalesce().values()])
         elif operation == ReduceOp.SUM and tensor.dtype != torch.bool:
             with _open_outputs([tensor]) as [dense]:
                 array_type, array = view_tensor(torch, dense)
+                check_results = self._finiteness.begin_sum([dense])
                 self._group.sum_in_place(array_type, array.reshape(-1), self._step)
+                check_results([dense].copy)
         else:
             write_tensor(
                 tensor, functools.reduce(_COMBINERS[operation], self._gather_values(tensor))
@@ -78,7 +86,9 @@ class TensorCollectives:
             shares = [view_tensor(torch, chunk)[1].ravel() for chunk in inputs]
             with _open_outputs([output]) as [dense]:
                 array_type, array = view_tensor(torch, dense)
+                check_results = self._finiteness.begin_sum(inputs)
                 self._group.reduce_scatter(array_type, shares, array.reshape(-1), self._step)
+                check_results([dense].copy)
         else:
             terms, _ = self._group.all_to_all(inputs, self._step, 0)
             write_tensor(output, functools.reduce(_COMBINERS[operation], terms))
