@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -14,7 +15,15 @@ from pathlib import Path
 import msgspec
 
 from stepmark.protocol.file_lists import FileListReply, FileListRequest
+from stepmark.protocol.logs import (
+    LOG_DIRECTORY_NAME,
+    MAX_FILE_BYTES,
+    LogEntry,
+    append_entry,
+    append_to_log,
+)
 from stepmark.protocol.process import PYTHON_COMMAND, list_children
+from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import WorkerDirective, WorkerLoaded, WorkerMessage, WorkerSetup
 from stepmark.system_calls import open_pidfd
 from stepmark.transport.streams import Channel
@@ -37,11 +46,14 @@ class WorkerProcess:
         delay_seconds: float,
         handle_message: Callable[["WorkerProcess", _Message], None],
         tasks: asyncio.TaskGroup,
+        page: ProgressPage,
     ) -> None:
         """Start the process now, so that it can be killed. It loads the job after the delay."""
         self.loaded: WorkerLoaded | None = None
         self._setup = setup
         self._log_name = setup.config.name
+        self._rank = self._generation = 0
+        self._page = page
         self._channel: Channel | None = None
         parent_socket, child_socket = socket.socketpair()
         with child_socket:
@@ -65,7 +77,8 @@ class WorkerProcess:
         if isinstance(message, WorkerDirective) and message.assignment:
             if self._log_name == self._setup.config.name and self._setup.config.job.prestart:
                 self.process.send_signal(signal.SIGCONT)  # is_suspended misses a traced process.
-            self._log_name = f"rank-{message.assignment.rank}"
+            self._rank, self._generation = message.assignment.rank, message.generation
+            self._log_name = f"rank-{self._rank}"
         if self._channel:
             self._channel.send(message)
 
@@ -139,6 +152,13 @@ class WorkerProcess:
                 rest = data[end:]
             self._write_lines(rest)
 
+    def _create_entry(self, data: bytes) -> LogEntry:
+        progress = self._page.read()
+        is_stepping = progress.generation == self._generation and progress.activity != "starting"
+        step, text = progress.step if is_stepping else None, data.decode(errors="replace")
+        machine = self._setup.config.machine
+        return LogEntry(time.time(), machine, self._rank, self._generation, step, text)
+
     def _write_lines(self, data: bytes) -> None:
         """No error may end the copy, or the worker's next print would fail."""
         if not data:
@@ -146,8 +166,10 @@ class WorkerProcess:
         name, lines = self._log_name, data.removesuffix(b"\n").split(b"\n")
         file_name = f"{name.rpartition('/')[2]}.log"  # An agent's name may begin with its machine.
         try:
-            with Path(self._setup.config.run_dir, "logs", file_name).open("ab") as log:
-                log.write(data)
+            run_dir = self._setup.config.run_dir
+            append_to_log(Path(run_dir, LOG_DIRECTORY_NAME, file_name), data, MAX_FILE_BYTES)
+            if name.startswith("rank-"):
+                append_entry(run_dir, self._create_entry(data))
         except OSError as error:
             lines.append(os.fsencode(f"cannot write the log of {name}: {error}"))
         with suppress(OSError):

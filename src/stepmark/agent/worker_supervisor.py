@@ -144,7 +144,9 @@ class WorkerSupervisor:
         self.worker.log_thread.join(EXIT_TIMEOUT_SECONDS)
 
     def _start_process(self, delay_seconds: float = 0.0) -> WorkerProcess:
-        return WorkerProcess(self._setup, delay_seconds, self._forward_message, self._tasks)
+        return WorkerProcess(
+            self._setup, delay_seconds, self._forward_message, self._tasks, self._page
+        )
 
     def _forward_message(
         self, sender: WorkerProcess, message: WorkerMessage | FileListRequest

@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from stepmark.cli import benchmark, inspect, metrics, operate, records, run, tools
+from stepmark.cli import benchmark, inspect, logs, metrics, operate, records, run, tools
 from stepmark.cli.display import escape_controls
 from stepmark.cli.help_panels import PanelCommand, PanelGroup
 from stepmark.errors import StepmarkError, UsageError, redact_credentials
@@ -43,6 +43,7 @@ COMMANDS = {
     },
     "Monitor a job": {
         "verify": inspect.verify_storage,
+        "logs": logs.show_logs,
         "metrics": metrics.write_metrics,
         "report": tools.write_report,
     },

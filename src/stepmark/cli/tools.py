@@ -34,6 +34,7 @@ from stepmark.cli.run import TARGET_HELP, Arguments
 from stepmark.errors import StepmarkError, UsageError, redact_credentials
 from stepmark.files import write_private_file
 from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
+from stepmark.protocol.logs import get_rotated_path
 from stepmark.protocol.text import join_names
 from stepmark.protocol.timeline_builder import build_timeline, load_timeline
 from stepmark.quorum.record import ControlRecord
@@ -209,7 +210,10 @@ def _render_values(open_job: Callable[[], Job]) -> dict[str, str]:
 
 def _find_machine_record(run_dir: Path) -> ControlRecord | None:
     """The event log of one of many machines lacks the generations that others led."""
-    record = find_highest_record([run_dir / "storage", run_dir / "witness"])
+    directories = [run_dir / "storage", run_dir / "witness"]
+    if get_rotated_path(run_dir / EVENT_LOG_NAME).exists():  # It lacks the job's start.
+        directories += run_dir.glob("storage-*")
+    record = find_highest_record(directories)
     return record if record and load_timeline(record.diagnostics.timeline).launch_count else None
 
 

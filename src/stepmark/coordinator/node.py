@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import logging
-import os
 import random
 import socket
 import threading
@@ -29,6 +28,7 @@ from stepmark.protocol.control import (
     RecordRequest,
     StatusRequest,
 )
+from stepmark.protocol.logs import MAX_EVENT_LOG_BYTES, append_to_log
 from stepmark.protocol.relay import MachineReport, StorageReply
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
@@ -164,10 +164,8 @@ class CoordinatorNode:
 
     def _append_event(self, entry: dict[str, object]) -> None:
         try:
-            with (Path(self._config.run_dir) / EVENT_LOG_NAME).open("ab") as log:
-                log.write(msgspec.json.encode(entry) + b"\n")
-                log.flush()
-                os.fsync(log.fileno())
+            path, data = Path(self._config.run_dir, EVENT_LOG_NAME), msgspec.json.encode(entry)
+            append_to_log(path, data + b"\n", MAX_EVENT_LOG_BYTES, must_sync=True)
         except OSError as error:
             logger.warning("cannot write the event log: %s", error)
 

@@ -61,6 +61,9 @@ class RemoteFragmentSource:
     def get_name(self, node_id: int) -> str:
         return self._holders[node_id].name
 
+    def list_node_ids(self) -> list[int]:
+        return list(self._holders)
+
     def get_holder(self, node_id: int) -> Holder:
         return self._holders[node_id]
 

@@ -30,6 +30,7 @@ from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.gate import Gate, GatePoller
 from stepmark.protocol.limits import describe_limit
+from stepmark.protocol.logs import ReadLogs
 from stepmark.quorum.messages import (
     ManifestContents,
     ReadManifests,
@@ -40,6 +41,7 @@ from stepmark.quorum.messages import (
 from stepmark.storage.credits import GatedReceiver
 from stepmark.storage.fragment_store import FragmentStore, open_fragment, read_uncached
 from stepmark.storage.io_buffers import IO_BYTES, borrow_buffer
+from stepmark.storage.log_server import send_logs
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.manifest_store import ManifestStore
 from stepmark.storage.verifier import FragmentVerifier
@@ -48,7 +50,7 @@ from stepmark.transport.admission import HandshakeLimiter, accept_in_thread
 from stepmark.transport.sockets import receive_batches, receive_message, send_message
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
-_Request = FragmentRequest | RelayedWrite | ReadManifests
+_Request = FragmentRequest | RelayedWrite | ReadManifests | ReadLogs
 _REQUEST_DECODER: msgspec.msgpack.Decoder[_Request] = msgspec.msgpack.Decoder(_Request)
 _END_DECODER = msgspec.msgpack.Decoder(FragmentEnd)
 logger = logging.getLogger(__name__)
@@ -102,6 +104,12 @@ class FragmentServer:
                         self._handle_relayed_write(request)
                     case ReadManifests():
                         send_message(connection, self._read_manifests(request))
+                    case ReadLogs():
+                        with self._lock:
+                            is_own = not self._machine.check_access(request.job_id, None)
+                        if not is_own:
+                            return
+                        send_logs(connection, self._config.run_dir, request)
                     case CheckFragment():
                         self.verifier.scrub_fragment(request.fragment)
                     case VerifyObjects():

@@ -19,7 +19,12 @@ from tests.ports import allocate_port_ranges
 pytestmark = pytest.mark.skipif(not find_spec("lightning"), reason="needs lightning")
 JOBS = REPOSITORY / "tests/cluster/pytorch/lightning_jobs.py"
 EXAMPLES = REPOSITORY / "examples/lightning"
-OPTIONS = {"storage_nodes": 3, "checkpoint_seconds": 3600, "step_timeout": 3600}
+OPTIONS = {
+    "storage_nodes": 3,
+    "checkpoint_seconds": 3600,
+    "step_timeout": 3600,
+    "no_trial_restore": True,
+}
 
 
 def remove_clocks(rows):

@@ -4,7 +4,10 @@ import json
 import re
 from pathlib import Path
 
+import pytest
+
 import stepmark
+from stepmark import UsageError
 from tests.cluster.harness import read_command_output, run_command
 
 JOB = f"{Path(__file__).with_name('bad_night_job.py')}:train"
@@ -39,6 +42,13 @@ def test_last_finite_checkpoint_is_kept_and_the_cause_is_named(cluster, tmp_path
     texts = [read_command_output("status", *location).decode() for location in (source, archive)]
     texts += [cluster.read_log().splitlines()[-2], (tmp_path / "report.html").read_text()]
     assert [text.count(expected) for text in texts] == [1] * 4
+
+    with pytest.raises(UsageError, match="the archive has no logs"):
+        read_command_output("logs", *archive)
+    run_command("logs", *source, "--copy-to", archive[1])
+    logs = read_command_output("logs", "--rank", 1, *archive).decode()
+    assert logs == read_command_output("logs", "--rank", 1, *source).decode()
+    assert re.search(rf"Z rank 1 generation \d+ step \d+: {ids[0]}\n", logs)
 
     cluster.run(JOB, stop_at_step=23, exit_code=1, **options)
     assert "--stop-at-step 23 precedes the committed step 60" in cluster.read_log()

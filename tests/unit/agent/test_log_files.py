@@ -1,0 +1,39 @@
+"""The bounds of the log files, and their transfer to a command."""
+
+import socket
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+from stepmark.protocol import logs
+from stepmark.reader.logs import _decode_entries, _request_logs
+from stepmark.storage.log_server import send_logs
+
+
+def test_log_keeps_its_newest_lines_in_two_files(tmp_path):
+    path = tmp_path / "events.jsonl"
+    for index in range(100):
+        logs.append_to_log(path, b"%02d\n" % index, max_bytes=10)
+    contents = {file.name: file.read_bytes() for file in tmp_path.iterdir()}
+    assert contents == {"events.jsonl.1": b"96\n97\n98\n", "events.jsonl": b"99\n"}
+
+
+def test_reader_gets_the_intact_entries_of_the_reachable_machines(tmp_path, capsys):
+    (tmp_path / "logs").mkdir()
+    entries = [logs.LogEntry(1.0, "host", rank, 1, 5, "text\n") for rank in (1, 10)]
+    for entry in entries:
+        logs.append_entry(str(tmp_path), entry)
+    (tmp_path / "logs/entries/rank-1.jsonl.1").write_bytes(b'{"unix_time":')
+    server, client = socket.socketpair()
+
+    def acquire_connection(node_id):
+        if node_id:
+            raise ConnectionError("node is unreachable")
+        return nullcontext(client)
+
+    source = SimpleNamespace(
+        job_id=1, list_node_ids=lambda: [0, 1], acquire_connection=acquire_connection, get_name=str
+    )
+    with server, client:
+        send_logs(server, str(tmp_path), logs.ReadLogs(1, rank=1))
+        assert list(_decode_entries(_request_logs(source, 1))) == entries[:1]
+    assert "the logs on 1 are missing" in capsys.readouterr().err
