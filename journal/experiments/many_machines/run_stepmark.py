@@ -14,6 +14,7 @@ and destroys the machine when its launcher exits or after 30 s. Each such machin
 
 import argparse
 import json
+import math
 import os
 import random
 import re
@@ -37,6 +38,8 @@ OUTAGE_SECONDS = 10
 SILENCE_SECONDS = 15
 NOTICE_SECONDS = 30
 ERASING_KINDS = ("destroy-machine", "silence-machine", "notice")
+MACHINE_KINDS = ("lose-machine", *ERASING_KINDS)
+RECENT_STEP_SECONDS = 5
 DEFERRAL_SECONDS = 30
 ORIGIN_SKEW_SECONDS = 3
 POLL_SECONDS = 0.2
@@ -139,6 +142,9 @@ class Machine:
             nodes = list_children(self.launcher.pid)
             return next((pid for pid in nodes if self.worker_pid in list_children(pid)), None)
 
+    def has_stepped_recently(self):
+        return time.time() - max(self.step_end_times.values(), default=0) < RECENT_STEP_SECONDS
+
     def kill_leader(self, run_dir):
         """Only the leader logs an event every 5 s."""
         with suppress(FileNotFoundError):
@@ -239,7 +245,8 @@ def main():
     threading.Thread(target=request_warm_up_checkpoints, args=warm_up, daemon=True).start()
     try:
         while not machine.has_ended() and time.monotonic() < deadline:
-            time.sleep(POLL_SECONDS)
+            due_seconds = origin + schedule[0][0] - time.time() if origin and schedule else math.inf
+            time.sleep(max(0, min(POLL_SECONDS, due_seconds)))
             machine.read_new_entries()
             second, megabytes = int(time.time()), (read_used_bytes() - idle_bytes) // 10**6
             used_megabytes[second] = max(megabytes, used_megabytes.get(second, 0))
@@ -254,6 +261,11 @@ def main():
                     machine.kill_leader(arguments.dir)
                 elif kind == "kill-all":
                     machine.restart_with_all_machines()
+                elif machine.rank in ranks and len(ranks) > 1 and kind in MACHINE_KINDS:
+                    # Another machine's loss may already have ended this one's worker.
+                    if machine.find_agent() or machine.has_stepped_recently():
+                        timing.append_entry(results, timing.Fault(kind, time.time(), machine.rank))
+                        machine.replace_machine(kind, machine.rank)
                 elif machine.rank in ranks:
                     machine.inject_fault(kind, machine.rank)
         (results / "memory.json").write_text(json.dumps(used_megabytes))

@@ -174,7 +174,11 @@ def _project_two_levels(report: Report, seconds_between_failures: float) -> dict
 def _project_preemptible_fleet(report: Report) -> Report | None:
     """Return None unless the run had each kind of interruption. Their costs include the set-up."""
     gaps, notices = PREEMPTIBLE_GAP_SECONDS, _select_notices(report)
-    failures = [e for e in report["interruptions"] if e["kind"] not in NOTICE_KINDS]
+    failures = [
+        entry
+        for entry in report["interruptions"]
+        if entry["kind"] not in NOTICE_KINDS and entry["fixed_seconds"] is not None
+    ]
     deaths = [entry for entry in failures if entry["kind"] in PROCESS_KINDS]
     machine = _compute_fixed_seconds(entry for entry in failures if entry not in deaths)
     process = _compute_fixed_seconds([entry for entry in deaths if entry["from_memory"]] or deaths)
