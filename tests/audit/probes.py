@@ -80,20 +80,17 @@ def install_agent_probes():
     from stepmark.agent.node import AgentNode
     from stepmark.agent.transfers import Transfers
     from stepmark.agent.workspaces import RESIDENT_BYTES, BufferWorkspace
-    from stepmark.parts.streams import ObjectSender
+    from stepmark.parts.gated_sender import GatedSender
 
-    @observe_method(ObjectSender, "_send_round")
-    def corrupt_source_on_request(_result, sender, *_arguments):
+    @observe_method(GatedSender, "_send_chunk")
+    def corrupt_source_on_request(_result, sender, *_arguments, **_options):
         """The fault corrupt_gated_source. Only the agent knows which buffer has its digest."""
-        if sender._gating:
-            with suppress(FileNotFoundError):
-                Path(os.environ[DIRECTORY_VARIABLE], "corrupt-source").unlink()
-                code = sender._code
-                ranges = code.list_data_ranges(
-                    random.randrange(code.data_count), 0, code.share_size
-                )
-                ranges[-1][random.randrange(len(ranges[-1]))] ^= 1
-                log_probe("path", name="source of a gated upload corrupted")
+        with suppress(FileNotFoundError):
+            Path(os.environ[DIRECTORY_VARIABLE], "corrupt-source").unlink()
+            code = sender._code
+            ranges = code.list_data_ranges(random.randrange(code.data_count), 0, code.share_size)
+            ranges[-1][random.randrange(len(ranges[-1]))] ^= 1
+            log_probe("path", name="source of a gated upload corrupted")
 
     @observe_method(AgentNode, "_execute_actions")
     def log_actions(_result, node, actions):
@@ -212,8 +209,8 @@ def install_storage_probes(node_name):
             is_applied = machine.acceptor.state.accepted >= write.version
             log_probe("path", name=f"record patch {'applied' if is_applied else 'refused'}")
 
-    @observe_method(GatedReceiver, "_grant_credit")
-    def log_closed_gate(_result, receiver):
+    @observe_method(GatedReceiver, "_send_credit")
+    def log_closed_gate(_result, receiver, *_arguments, **_options):
         if receiver._received_bytes and receiver._gate.is_any_rank_working():
             log_probe("path", name="credit withheld")
 

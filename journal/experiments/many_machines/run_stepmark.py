@@ -43,7 +43,6 @@ RECENT_STEP_SECONDS = 5
 DEFERRAL_SECONDS = 30
 ORIGIN_SKEW_SECONDS = 3
 POLL_SECONDS = 0.2
-WARM_UP_GAP_SECONDS = 6
 STEPMARK = (sys.executable, "-m", "stepmark")
 
 
@@ -57,6 +56,7 @@ def parse_arguments():
     add("--workers", type=int, required=True)
     add("--read-output", action="store_true", help="for one machine")
     add("--warm-up-count", type=int, default=0, help="checkpoints that this machine requests")
+    add("--warm-up-gap-seconds", type=float, default=6, help="from a commit to the next request")
     add("--target", default="stepmark.bench.job:train", help="a job that writes timing files")
     add("--linger-seconds", type=float, default=6, help="to serve the reader of the output")
     add("--timeout-seconds", type=float, default=3600)
@@ -222,13 +222,13 @@ class Machine:
         return self.launcher.poll() is not None or re.search(rb"^(finished|failed)", log, re.M)
 
 
-def request_warm_up_checkpoints(machine, access, count):
+def request_warm_up_checkpoints(machine, access, count, gap_seconds):
     """The leader gates no upload until it has compared a second one with the steps before it."""
     while count and not machine.has_reached(1):
         time.sleep(POLL_SECONDS)
     for _ in range(count):
         subprocess.run([*STEPMARK, "checkpoint", *access], timeout=120)
-        time.sleep(WARM_UP_GAP_SECONDS)
+        time.sleep(gap_seconds)
 
 
 def main():
@@ -241,7 +241,7 @@ def main():
     idle_bytes, used_megabytes = read_used_bytes(), {}
     deadline = time.monotonic() + arguments.timeout_seconds
     machine, origin = Machine(command, results), arguments.origin_time
-    warm_up = machine, access, arguments.warm_up_count
+    warm_up = machine, access, arguments.warm_up_count, arguments.warm_up_gap_seconds
     threading.Thread(target=request_warm_up_checkpoints, args=warm_up, daemon=True).start()
     try:
         while not machine.has_ended() and time.monotonic() < deadline:

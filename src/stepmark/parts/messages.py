@@ -15,6 +15,16 @@ from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import FragmentId, StoredObject
 
 CREDIT_BYTES = 512 << 10
+MIN_WINDOW_SIZE = 3
+DRAIN_BYTES_PER_SECOND = 100e6
+
+
+def compute_window_size(open_seconds: float) -> float:
+    """Return how many chunks of CREDIT_BYTES may be in transit to a machine, and from it.
+
+    Whatever is still queued after open_seconds delays the exchange. See journal/short-commits.md.
+    """
+    return MIN_WINDOW_SIZE + max(0.0, open_seconds) * DRAIN_BYTES_PER_SECOND / CREDIT_BYTES
 
 
 class WriteFragment(Struct, frozen=True, tag=True):
@@ -29,7 +39,10 @@ class WriteFragment(Struct, frozen=True, tag=True):
 
 
 class Credit(Struct, frozen=True, tag=True):
-    """For these seconds, the node can receive the bytes before end without delaying a rank."""
+    """For these seconds, the node can receive the bytes before end without delaying a rank.
+
+    It has received all but CREDIT_BYTES of them. With 0 seconds it only acknowledges those.
+    """
 
     end: int
     seconds: float

@@ -9,6 +9,7 @@ import msgspec
 from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView
 from stepmark.parts.coding import ErasureCode, choose_data_count
+from stepmark.parts.gated_sender import GatedSender
 from stepmark.parts.messages import FragmentEnd, RefusedError, WriteFragment
 from stepmark.parts.streams import ROUND_BYTES, ObjectSender, Stream
 from stepmark.parts.transfer import Transfer, TransferError
@@ -139,7 +140,7 @@ class Uploader:
         try:
             with ThreadPoolExecutor(len(streams)) as executor:
                 list(executor.map(open_stream, streams))
-            sender = ObjectSender(code, streams, transfer, is_gated)
+            sender = (GatedSender if is_gated else ObjectSender)(code, streams, transfer)
             digest = sender.send_fragments(self._timeout if may_drop_node else None, spare_count)
             if digest is None:
                 return

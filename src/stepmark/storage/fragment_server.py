@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 
 import msgspec
@@ -38,7 +38,7 @@ from stepmark.quorum.messages import (
     WriteManifests,
     WriteRecord,
 )
-from stepmark.storage.credits import GatedReceiver
+from stepmark.storage.credits import GatedReceiver, ReceiveWindow
 from stepmark.storage.fragment_store import FragmentStore, open_fragment, read_uncached
 from stepmark.storage.io_buffers import IO_BYTES, borrow_buffer
 from stepmark.storage.log_server import send_logs
@@ -73,6 +73,7 @@ class FragmentServer:
         self._machine = machine
         self._lock = machine_lock
         self._gate = Gate(config.gate)
+        self._window = ReceiveWindow(self._gate)
         self.verifier = FragmentVerifier(config.job, store, machine, machine_lock, self._gate)
         self._handle_relayed_write = handle_relayed_write
 
@@ -213,9 +214,10 @@ class FragmentServer:
             receive_data: Callable[[memoryview], None] = partial(receive_batches, connection)
             if request.is_gated:
                 poller = resources.enter_context(GatePoller(self._gate))
-                receive_data = GatedReceiver(
-                    connection, self._gate, poller, check_fence
-                ).receive_into
+                receiver = GatedReceiver(
+                    connection, self._window, poller, check_fence, request.size
+                )
+                receive_data = resources.enter_context(closing(receiver)).receive_into
             self._store.write(
                 request.fragment,
                 request.size,

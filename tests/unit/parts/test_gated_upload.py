@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.errors import CorruptionError
-from stepmark.parts import streams
+from stepmark.parts import gated_sender, streams
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import allocate_buffer, download_object
 from stepmark.parts.transfer import Gating, Transfer, TransferError
@@ -70,10 +70,10 @@ def upload(tmp_path):
         yield upload
 
 
-@pytest.mark.parametrize(("closed_index", "fragment_count"), [(1, 4), (5, 3)])
-def test_closed_receiver_stops_only_its_own_streams(upload, closed_index, fragment_count):
+@pytest.mark.parametrize("closed_index", [1, 5], ids=["data", "parity"])
+def test_closed_receiver_stops_only_its_own_stream(upload, closed_index):
     upload.start([closed_index])
-    upload.wait_for_fragments(fragment_count)
+    upload.wait_for_fragments(4)
     upload.gates[closed_index].open()
     upload.check_result()
     assert upload.transfer.gated_bytes > 0
@@ -122,7 +122,7 @@ def test_sender_ahead_of_its_schedule_pauses_in_its_guard(upload):
 
 
 def test_late_sender_gets_credits_from_holders_in_their_guards(upload, monkeypatch):
-    monkeypatch.setattr(streams, "GUARD_SCHEDULE_SHARE", 0.0)
+    monkeypatch.setattr(gated_sender, "GUARD_SCHEDULE_SHARE", 0.0)
     upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, may_lag=True))
     for gate in upload.gates:
         gate.close_between(time.monotonic(), math.inf)
@@ -148,7 +148,7 @@ def test_upload_behind_closed_gates_keeps_its_schedule(
     clock = SimpleNamespace(now=0.0, start_time=0.0, monotonic=lambda: clock.now)
     upload.transfer.gating.may_lag = may_lag
 
-    class SimulatedPoller(streams.GatePoller):
+    class SimulatedPoller(GatePoller):
         def wait_for_event(self, timeout_seconds):
             clock.now += max(1e-6, timeout_seconds)
             if not upload.transfer.total_bytes:
@@ -156,7 +156,8 @@ def test_upload_behind_closed_gates_keeps_its_schedule(
             return []
 
     monkeypatch.setattr(streams, "time", clock)
-    monkeypatch.setattr(streams, "GatePoller", SimulatedPoller)
+    monkeypatch.setattr(gated_sender, "time", clock)
+    monkeypatch.setattr(gated_sender, "GatePoller", SimulatedPoller)
     upload.transfer.gating.due_time, upload.transfer.bytes_per_second = 0.0, bytes_per_second
     upload.start(range(6))
     upload.check_result()
