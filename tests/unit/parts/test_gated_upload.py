@@ -15,11 +15,13 @@ from stepmark.errors import CorruptionError
 from stepmark.parts import gated_sender, streams
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import allocate_buffer, download_object
+from stepmark.parts.messages import CREDIT_BYTES, MIN_WINDOW_SIZE
 from stepmark.parts.transfer import Gating, Transfer, TransferError
 from stepmark.protocol.gate import Gate, GatePoller, create_gate
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.fragment_batches import FragmentBatch, encode_keys
 from stepmark.quorum.messages import ConfirmFragments
+from stepmark.storage import credits
 from tests.cluster.harness import wait_until
 from tests.tls_files import create_tls_files
 from tests.unit.storage.fragment_cluster import CREDENTIALS, GENERATION, JOB_ID, FragmentCluster
@@ -221,4 +223,33 @@ def test_object_is_intact_whatever_the_gates_do(upload, seed):
         start_time, end_time = sorted(now + generator.uniform(-0.02, 0.02) for _ in range(2))
         generator.choice(upload.gates).close_between(start_time, end_time)
         time.sleep(0.001)
+    upload.check_result()
+
+
+def test_sender_in_its_guard_keeps_few_chunks_in_transit(upload, monkeypatch):
+    monkeypatch.setattr(gated_sender, "GUARD_SCHEDULE_SHARE", 0.0)
+    monkeypatch.setattr(gated_sender, "ACKNOWLEDGEMENT_SECONDS", math.inf)
+    receive_batches = credits.receive_batches
+    monkeypatch.setattr(
+        credits, "receive_batches", lambda *a: (receive_batches(*a), time.sleep(0.02))
+    )
+    send_chunk, counts = gated_sender.GatedSender._send_chunk, []
+
+    def send_counted_chunk(sender, stream, is_free):
+        counts.append(1 + sum(s.sent_bytes > s.granted_bytes - CREDIT_BYTES for s in sender._sizes))
+        send_chunk(sender, stream, is_free)
+
+    monkeypatch.setattr(gated_sender.GatedSender, "_send_chunk", send_counted_chunk)
+    upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, may_lag=True))
+    upload.gate.close_between(time.monotonic(), math.inf)
+    upload.start()
+    upload.check_result()
+    assert max(counts) <= MIN_WINDOW_SIZE
+
+
+def test_parity_is_encoded_only_a_little_ahead_of_its_slowest_stream(upload, monkeypatch):
+    monkeypatch.setattr(gated_sender, "MAX_PARITY_BYTES", 2 << 20)
+    upload.start([5])
+    wait_until(lambda: upload.transfer.total_bytes == 3 * FRAGMENT_BYTES + (1 << 20))
+    upload.gates[5].open()
     upload.check_result()
