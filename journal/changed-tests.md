@@ -572,3 +572,4 @@ Not yet read by a model that did not write the change. The first four are in `te
 | `test_new_leader_does_not_record_an_ended_process_in_place_of_its_successor` | Its precondition also looks among the excluded nodes. | The stale report still exists, and the final assertions are the same. |
 | `test_record_and_tables_stay_bounded_while_machines_are_replaced`, in `test_churn_scenarios.py` | It lowers the new limit on the process ids of former nodes, like the other limits. | The new list must stay bounded too. |
 | The follower's test in `tests/unit/reader/test_changed_source.py` | It replaces `follow_views` in `reader.output`, to which the loop over commits has moved. | The views and the assertions are the same. |
+| `test_closed_receiver_stops_only_its_own_streams` | A closed holder of parity stops one stream, not two | It is stricter. Parity streams now advance separately, and a new test covers the limit of their lead. |
