@@ -64,6 +64,10 @@ Changes, each measured alone:
 | Arrays are read ahead by 128 KiB instead of 1 MiB, which saves a copy; the same case | 1.33 | 1.16 |
 | A wrapper gets 64 blocks, since its inner dataset has a cost per block and batch; 1 rank | 1.73 | 1.00 |
 | The same, with gzip and 32 ranks | 1.92 | 2.35 |
+| An array window of 32 MiB or more reuses the last one's memory; binary, 4 KiB, 1 rank (later, on 3 busy cores) | 1.30 | 1.04 |
+
+The table of ratios precedes that last change. It keeps at most one freed window for each process. A shortcut for a batch within one window of a larger
+plan showed no gain beyond the noise at 4 ranks, and was dropped.
 
 ## Memory
 

@@ -17,6 +17,7 @@ from stepmark.data.files.file_reader import FileReader, LoadedBlock
 from stepmark.data.files.scan_stream import ScanStream
 from stepmark.data.files.shard_files import Paths
 from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.formats.window_pool import WINDOW_POOL
 from stepmark.data.index.shard_index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
 from stepmark.data.rules import apply_rule
@@ -33,7 +34,9 @@ class _ArrayDataset(FileDataset[NDArray[Any]]):
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> NDArray[Any]:
         block = next(blocks)
-        window = _allocate_records(block.shard.record_type, record_count)
+        descriptor, shape = _parse_record_type(block.shard.record_type)
+        dtype = npy_format.descr_to_dtype(descriptor)
+        window = WINDOW_POOL.allocate_array((record_count, *shape), dtype)
         destination = window.reshape(-1).view(np.uint8).data
         while True:
             destination[: len(block.data)] = block.data
