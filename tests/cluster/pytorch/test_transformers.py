@@ -1,12 +1,13 @@
 """A Trainer that is killed gives the results of one that runs its own loop without failures."""
 
+import csv
 import difflib
 import json
 from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import run_command
+from tests.cluster.harness import read_command_output, run_command
 from tests.cluster.pytorch.gates import REPOSITORY
 from tests.cluster.pytorch.trainer_digests import compute_digest
 
@@ -41,6 +42,11 @@ def test_early_stopping_equals_the_plain_trainer_after_kills(create_cluster):
     cluster = create_cluster()
     assert run_job(cluster, "train", 1, arguments=arguments, kills=[3, 7]) == (expected, [3, 7])
     assert compute_export_digest(cluster, "best_model") == expected[0]["weights"]
+    lines = read_command_output("metrics", "--format", "csv", "--dir", cluster.run_dir).decode()
+    rows = [row for row in csv.DictReader(lines.splitlines()) if row["name"] == "loss"]
+    assert [(int(row["step"]) + 1, float(row["value"])) for row in rows] == [
+        (entry["step"], entry["loss"]) for entry in expected[0]["history"] if "loss" in entry
+    ]
 
 
 def test_augmentation_in_loader_processes_is_exact_after_a_kill(create_cluster):

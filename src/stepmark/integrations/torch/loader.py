@@ -127,11 +127,11 @@ class TorchLoader:
 
         return restore_generators
 
-    def fetch_batch(self) -> Batch:
+    def fetch_batch(self, is_local: bool = False) -> Batch:
+        # With is_local, this rank's own loader ends an epoch, which takes no collective.
         self._invalidate_batch()
-        self._batch = self._get_reader().find_next_batch(
-            self._report_excess_batches, self._epoch_length.has_step
-        )
+        has_step = bool if is_local else self._epoch_length.has_step
+        self._batch = self._get_reader().find_next_batch(self._report_excess_batches, has_step)
         if self._batch is None:
             raise EndOfInput
         return self._batch

@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from stepmark.data.batch import Batch
-from stepmark.data.source import InputContext
+from stepmark.data.source import EndOfInput, InputContext
 from stepmark.errors import DataError, MismatchError
 from stepmark.integrations.torch.batch_reader import NO_IDS
 from stepmark.integrations.torch.loader import TorchLoader
@@ -59,8 +59,11 @@ class WindowLoader:
         epoch, first_index = self.locate_step(self._step)
         microbatches = []
         for index in range(first_index, min(first_index + self._window_size, self._epoch_length)):
-            microbatch = self._loader.fetch_batch()
-            if microbatch.records is None or microbatch.epoch != epoch:
+            try:
+                microbatch = self._loader.fetch_batch(is_local=True)
+            except EndOfInput:
+                microbatch = None
+            if microbatch is None or microbatch.epoch != epoch:
                 raise DataError(
                     f"the training loader ended after {index} batches of epoch {epoch}; it must "
                     f"have {self._epoch_length} batches in every epoch and on every rank"

@@ -6,6 +6,7 @@ has `on_epoch_end` and the next `on_epoch_begin`, so a resume repeats and omits 
 
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
+from numbers import Real
 from typing import Any
 
 import torch
@@ -26,6 +27,7 @@ from stepmark.integrations.transformers.refusals import (
 )
 from stepmark.integrations.transformers.trainer_state import UNVERIFIED_KEYS, SavedTrainer
 from stepmark.worker.loop_options import LoopOptions
+from stepmark.worker.metric_values import RESERVED_NAMES
 from stepmark.worker.worker import Worker, open_loop
 
 
@@ -68,6 +70,7 @@ class TrainerAdapter:
         self._worker, self._trainer, self._job_state = worker, trainer, job_state
         self._options, self._loader_process_local = options, loader_process_local
         self._best_model: BestModel | None = None
+        self._is_stepping = False
         overrides: dict[str, Any] = {
             "train": self._train,
             "_inner_training_loop": self._run_training,
@@ -75,6 +78,7 @@ class TrainerAdapter:
             "_finalize_training": self._run_epochs,
             "_save_checkpoint": self._save_checkpoint,
             "_load_best_model": self._load_best_model,
+            "log": self._log_values,
             # The Trainer's own resume starts an epoch at a batch. These are its other effects.
             "get_resumed_dataloader": lambda loader, batch_count: loader,
             "_load_rng_state": lambda checkpoint: None,
@@ -108,6 +112,14 @@ class TrainerAdapter:
         assert self._best_model
         self._best_model.load_weights()
 
+    def _log_values(self, *args: Any, **options: Any) -> None:
+        entry_count = len(self._trainer.state.log_history)
+        self._originals["log"](*args, **options)
+        if self._is_stepping and self._worker.rank == 0:
+            for entry in self._trainer.state.log_history[entry_count:]:
+                names = [name for name, value in entry.items() if isinstance(value, Real)]
+                self._worker.log({n: entry[n] for n in names if n not in RESERVED_NAMES})
+
     def _run_epochs(self, trial: None, sample_count: int, start_time: float) -> Any:
         trainer = self._trainer
         self._loader = trainer.callback_handler.train_dataloader
@@ -118,8 +130,10 @@ class TrainerAdapter:
             self._worker, saved.state, self._source, self._options, saved.framework_objects
         )
         saved.apply()
+        self._is_stepping = True
         while not self._loop.is_at_end():
             self._run_epoch(start_time)
+        self._is_stepping = False
         self._loop.close()
         return self._originals["_finalize_training"](trial, sample_count, start_time)
 
