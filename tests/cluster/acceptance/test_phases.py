@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 
 import stepmark
+from stepmark.data.resizing import PHASES_SETTING, check_resizable
+from stepmark.errors import MismatchError
 from tests.cluster.harness import run_command
 
 JOBS = Path(__file__).with_name("phase_jobs.py")
@@ -98,3 +100,8 @@ def test_other_value_between_phases_refuses_the_resume(cluster):
     run_job(cluster, "misuse_phases", {"case": "none"}, workers=1)
     run_job(cluster, "misuse_phases", {"case": "none"}, workers=1, exit_code=1)
     assert 'process_local=["rate"]' in cluster.read_log()
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="a known issue: phases fix the count")
+def test_job_with_phases_is_resizable():
+    check_resizable({"dataset": "range(0, ..., 1)", PHASES_SETTING: "several"}, 2)

@@ -74,3 +74,10 @@ def test_untested_version_is_refused(run_trainer, monkeypatch):
     )
     with pytest.raises(UsageError, match=r"untested with transformers 9\.1\.0"):
         run_trainer()
+
+
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="a known issue: streams are refused")
+def test_stream_without_a_length_is_accepted():
+    from stepmark.integrations.transformers.refusals import check_loader
+
+    check_loader(torch.utils.data.DataLoader(Stream()))

@@ -1,0 +1,71 @@
+# Loops that a framework owns
+
+## The problem
+
+`worker.steps` counts a batch as applied when the next one is requested. Hugging Face's `Trainer` fetches all microbatches of an update
+first, and Accelerate reads one further. A port by hand took about 90 lines of private API, gave Stepmark only a `range`, turned the
+check of variables off, and still diverged with augmentation. The Trainer's own resume is not exact on 3 ranks or with augmentation.
+
+## The core
+
+`StepLoop` has `begin_step`, `end_step` and `close`, and `worker.steps` is a generator over them. An adapter opens the loop with
+`open_loop`. Only the job's own frames and modules are checked, and the framework's objects count by identity, so the adapter must declare
+what matters of them. `stepmark check` used to wrap `worker.steps`. It now injects its faults inside the core, or it would never interrupt an adapter.
+
+## The Trainer adapter
+
+| Question | Options | Choice |
+|---|---|---|
+| Where it attaches | A callback cannot own the loader. A subclass does not compose with `Seq2SeqTrainer` or the job's own. | Methods replaced on the instance |
+| The step | A microbatch would put gradients and a local window into the snapshot. | One update with its evaluation and callbacks |
+| The input | One loader batch for each window would change the order of a dataset's and a collator's draws, and cannot split batches of varying size. | `WindowLoader` reads a `TorchLoader` several times, and the Trainer iterates only over the current window |
+| The epochs | The Trainer's own loop calls `on_epoch_begin` again in a resume. | The adapter calls `_run_epoch`. An epoch's last step includes `on_epoch_end` and the next `on_epoch_begin`. |
+| Callbacks and subclasses | `ExportableState` covers few callbacks. As plain instances in the state, a timer would fail the replay check. | Their attributes are treated like a module's: saved if changed, else reported |
+| `load_best_model_at_end` | The Trainer reads rank 0's files, which another machine lacks, after the final checkpoint. | A second model in the state. It doubles the weights' memory. |
+
+The plain loader draws one seed from the global generator in each epoch. The adapter repeats that draw, so that the plain Trainer is an
+exact reference, dropout included.
+
+The first version read the whole epoch again in each resume. torchdata seeks past Accelerate's sampler with an `islice`, so the
+iterator's variables differed although the batches agreed. For a map-style dataset the adapter no longer compares the iterator, which a seek
+runs from the epoch's start anyway.
+
+`transformers` 5.24 is refused: it skips batches through a module-level function, where 5.27 has a method.
+
+## Verification
+
+Each row compares the weights, `log_history` without times, a callback's list of events and a subclass's counter, on every rank.
+
+| Ranks | Settings | Kills after the checkpoints of steps | Reference |
+|---|---|---|---|
+| 1 | Early stopping, best model | Each of 1 to 8 | Plain Trainer |
+| 2 | The same, augmentation, 2 loader processes | Each of 1 to 8 | The adapter without kills |
+| 3 | The same, augmentation | Each of 1 to 8 | The adapter without kills |
+| 3 | `max_steps`, `eval_on_start`, evaluation by steps | 3, 7 | Plain Trainer on Stepmark's process group |
+| 1 | bfloat16, NEFTune, activation checkpointing, a plateau schedule, TensorBoard | 4, 9 | Plain Trainer |
+| 2 | `batch_rebalance` | 4, 8 | Plain Trainer on Stepmark's process group |
+| 2 | `group_by_length`, Adafactor | 4, 9 | The adapter without kills |
+| 1 | Sequential order, augmentation | 3, 6 | The adapter without kills |
+
+All were equal. A LoRA model with a Hugging Face `Dataset`, a tokenizer and a masking collator passed `stepmark check` on 2 ranks.
+
+## Cost
+
+Measured with `experiments/trainer_overhead.py`: 2 ranks, 2 microbatches in an update, no checkpoint, medians in milliseconds, alternating
+runs on 3 cores of a busy machine.
+
+| Model | Quantity | `torchrun` with Gloo | Stepmark |
+|---|---|---|---|
+| Width 32, a collective for each microbatch | Update | 15.9, 16.4, 14.5 | 21.6, 21.5, 20.7 |
+| | Of that, between two updates | 1.1, 1.1, 1.1 | 5.2, 5.2, 5.0 |
+| Width 32, without that collective | Update | 16.1, 15.7, 15.6 | 19.8, 19.3, 20.8 |
+| | Of that, between two updates | 1.2, 1.1, 1.1 | 4.4, 4.3, 4.6 |
+| Width 256, 3.2 million parameters | Update | 420, 345, 411, 436, 412, 420 | 408, 445, 429, 447, 425, 430 |
+| | Of that, between two updates | 1.7, 1.2, 1.6, 1.7, 1.4, 1.5 | 5.3, 5.7, 5.4, 5.6, 6.9, 6.0 |
+
+The loop adds 3 to 5 ms between two updates, which is 1% of the larger one. The target of 2% for the whole update is not shown: the medians of
+the six runs differ by 3.3%, and single pairs by -3% to +29%. The rest lies in the process group or in the noise. An attempt to separate
+them gave 49 to 64 ms for the same configuration, and so no answer.
+
+In a profile, the loop's time is the barrier at the step's end, which DDP's collectives do not replace, the swaps of the generators
+around each read, and the digests of the batches.
