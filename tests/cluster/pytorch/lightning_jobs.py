@@ -107,6 +107,7 @@ class Classifier(lightning.LightningModule):
         loss = nn.functional.cross_entropy(logits, batch[1])
         self.accuracy(logits, batch[1])
         self.losses.append(loss.item())
+        self.trainer.batch_indexes.append(batch_index)
         self.log("loss", loss, on_epoch=True, sync_dist=True)
         self.log("accuracy", self.accuracy, on_step=False, on_epoch=True)
         self.log("clock", time.time() % 1000, sync_dist=True, reduce_fx="max")
@@ -189,10 +190,12 @@ def fit_model(settings, create_trainer, own_callbacks=(), **arguments):
         callbacks=[checkpoint, stopping, *others, *own_callbacks],
         **defaults | arguments | settings.get("trainer", {}),
     )
+    trainer.batch_indexes = []
     trainer.fit(model, PointData(settings))
     weights = b"".join(tensor.numpy().tobytes() for tensor in model.state_dict().values())
     result = {
         "weights": hashlib.sha256(weights).hexdigest(),
+        "batch_indexes": trainer.batch_indexes,
         "counters": [trainer.global_step, trainer.current_epoch, stopping.stopped_epoch],
         "best": {Path(path).name: score.item() for path, score in checkpoint.best_k_models.items()},
         "files": sorted(path.name for path in Path(checkpoint.dirpath).iterdir()),

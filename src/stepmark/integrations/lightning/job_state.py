@@ -42,7 +42,8 @@ def declare_state(trainer: Any) -> JobState:
         "callbacks": saved_callbacks,
         "datamodule": trainer.datamodule,
         "precision": trainer.precision_plugin,
-        "validation": _hold_validation_data(trainer),
+        "validation": _hold_attributes(_read_validation_variables(trainer)),
+        "trainer": _hold_attributes(trainer._read_job_attributes()),
         "progress": TrainerProgress(trainer),
         "logged": LoggedResults(trainer),
         "checkpoint_files": CheckpointFiles(trainer),
@@ -61,12 +62,15 @@ def declare_state(trainer: Any) -> JobState:
     )
 
 
-def _hold_validation_data(trainer: Any) -> Any:
-    """Return a module whose attributes are the variables of the validation loaders.
+def _hold_attributes(values: dict[str, Any]) -> nn.Module:
+    """A change inside a module's attribute is saved, or refused at the first snapshot."""
+    vars(holder := nn.Module()).update(values)
+    return holder
 
-    Possibly only Lightning refers to them. A change of a module's attribute is saved, or refused.
-    """
-    holder = nn.Module()
+
+def _read_validation_variables(trainer: Any) -> dict[str, Any]:
+    """Possibly only Lightning refers to them, so that no check of the job's variables sees them."""
+    values = {}
     val_loop = trainer.fit_loop.epoch_loop.val_loop
     if trainer.enable_validation and val_loop._combined_loader is None:
         trainer.validating = True
@@ -83,5 +87,5 @@ def _hold_validation_data(trainer: Any) -> Any:
             for name in ("sampler", "batch_sampler"):
                 if get_package(type(variables[name])) == "torch":
                     variables[name] = getattr(variables[name], "generator", None)
-        vars(holder).update({f"{name}_{index}": value for name, value in variables.items()})
-    return holder
+        values.update({f"{name}_{index}": value for name, value in variables.items()})
+    return values

@@ -60,7 +60,8 @@ class TrainerProgress:
             setattr(self._owners[owner], attribute, value)
 
     def _read_settings(self) -> dict[str, Any]:
-        fields = {"trainer": [n for n in vars(self._trainer) if n[0] != "_"], **_LOOP_FIELDS}
+        names = [name for name in vars(self._trainer) if name[0] != "_"]
+        fields = {"trainer": [*names, *self._trainer._read_job_attributes()], **_LOOP_FIELDS}
         return {
             f"{owner}.{name}": getattr(self._owners[owner], name)
             for owner, names in fields.items()

@@ -46,6 +46,7 @@ class Trainer(lightning.Trainer):
             raise UsageError(f"worker must be a stepmark.Worker, got {type(worker).__name__}")
         if not isinstance(state, dict | None):
             raise UsageError(f"state must be a dict, got {type(state).__name__}")
+        earlier_names = set(vars(self))
         self._options = LoopOptions(unverified_keys, process_local, save_variables)
         super().__init__(**configure_ranks(worker, arguments))
         self._worker, self._own_state = worker, {} if state is None else state
@@ -57,6 +58,11 @@ class Trainer(lightning.Trainer):
         vars(self._signal_connector)["register_signal_handlers"] = lambda: None
         # `self.log(..., sync_dist=True)` calls it, possibly with a clock reading.
         vars(self.strategy)["reduce"] = worker.unverified()(self.strategy.reduce)
+        self._library_names = {*vars(self), "_library_names", "_last_val_time"} - earlier_names
+
+    def _read_job_attributes(self) -> dict[str, Any]:
+        """Return those that a subclass or a hook has added."""
+        return {n: value for n, value in vars(self).items() if n not in self._library_names}
 
     def fit(
         self,
