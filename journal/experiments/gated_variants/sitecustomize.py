@@ -25,7 +25,7 @@ def force_gating():
 
 def rotate_variants():
     from stepmark.agent.node import AgentNode
-    from stepmark.parts import streams
+    from stepmark.parts import gated_sender
 
     plan_upload = AgentNode._plan_upload
 
@@ -33,7 +33,7 @@ def rotate_variants():
         rate, gating = plan_upload(self, action)
         if gating:
             variant = VARIANTS[action.snapshot.attempt % len(VARIANTS)]
-            seconds, streams.GUARD_SCHEDULE_SHARE = map(float, variant)
+            seconds, gated_sender.GUARD_SCHEDULE_SHARE = map(float, variant)
             rate = STORED_BYTES / seconds
         return rate, gating
 
@@ -41,16 +41,16 @@ def rotate_variants():
 
 
 def trace_rounds():
-    from stepmark.parts.streams import ObjectSender
+    from stepmark.parts.gated_sender import GatedSender
 
-    send_round, send_fragments = ObjectSender._send_round, ObjectSender.send_fragments
+    send_round, send_fragments = GatedSender._send_chunk, GatedSender.send_fragments
     values = array.array("d")
 
-    def send_traced_round(self, group, is_free):
+    def send_traced_round(self, stream, is_free):
         start_time, gate = time.time(), self._gating and self._gating.gate
         state = (gate.get_open_seconds() > 0, gate.is_any_rank_working()) if gate else (0, 1)
-        send_round(self, group, is_free)
-        values.extend((start_time, time.time(), len(group.streams), *state, is_free))
+        send_round(self, stream, is_free)
+        values.extend((start_time, time.time(), 1, *state, is_free))
 
     def send_traced_fragments(self, *arguments):
         digest = send_fragments(self, *arguments)
@@ -59,7 +59,7 @@ def trace_rounds():
         del values[:]
         return digest
 
-    ObjectSender._send_round, ObjectSender.send_fragments = send_traced_round, send_traced_fragments
+    GatedSender._send_chunk, GatedSender.send_fragments = send_traced_round, send_traced_fragments
 
 
 def add_work(first_step):

@@ -85,13 +85,13 @@ class GatedSender(ObjectSender):
         if (seconds := self._get_deadline(offset) - time.monotonic()) <= 0:
             self._start_time += max(0.0, -seconds - MAX_LAG_SECONDS)
             if offset == self._read_offset:
-                self._read_stripes(self._read_offset + 1)
+                self._read_stripe()
             else:
                 self._send_chunk(streams[0], is_free=bool(self._find_free_stream(streams[:1])))
         elif not self._is_window_full() and (stream := self._find_free_stream(streams)):
             self._send_chunk(stream, is_free=True)
         elif self._read_offset < self._get_read_limit() and self._may_work(self._read_offset):
-            self._read_stripes(self._read_offset + 1)
+            self._read_stripe()
         else:
             return min(seconds, CANCELLATION_SECONDS)
         return 0.0

@@ -123,14 +123,17 @@ class ObjectSender:
 
     def _read_stripes(self, end: int) -> None:
         while self._read_offset < min(end, self._code.share_size):
-            self._copy.load_ranges(self._read_offset)
-            for stream in self._streams:
-                if stream.connection:
-                    data = self._copy.read_range(stream.number)
-                    stream.hasher.update(data)
-                    self._consume_range(stream, data)
-            self._copy.hash_ranges()
-            self._read_offset += self._range_bytes
+            self._read_stripe()
+
+    def _read_stripe(self) -> None:
+        self._copy.load_ranges(self._read_offset)
+        for stream in self._streams:
+            if stream.connection:
+                data = self._copy.read_range(stream.number)
+                stream.hasher.update(data)
+                self._consume_range(stream, data)
+        self._copy.hash_ranges()
+        self._read_offset += self._range_bytes
 
     def _consume_range(self, stream: Stream, data: memoryview) -> None:
         self._transfer.total_bytes += stream.send_ranges([data])

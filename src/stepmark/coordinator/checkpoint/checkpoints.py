@@ -181,8 +181,12 @@ class Checkpoints(Committer):
         assert attempt.snapshot_time is not None
         metrics = attempt.log_commit(now, slow_machine_count=len(self._measurements.slow_machines))
         self._measurements.add_snapshots(attempt.uploads, metrics, now - attempt.snapshot_time)
+        # With local snapshots, a recovery finishes the attempt if the lost rank's part is durable.
+        is_adoptable = self._context.config.uses_local_snapshots
         self._measurements.upload_modes.add_commit(
-            self._proposed_reports, attempt.gated_bytes_per_second > 0, now - attempt.snapshot_time
+            self._proposed_reports,
+            attempt.gated_bytes_per_second > 0,
+            metrics["mean_part_durable_seconds" if is_adoptable else "commit_latency_seconds"],
         )
         is_requested = self.committed and self.permit and not self.permit.due
         interval_seconds = attempt.snapshot_time - self.boundary_time

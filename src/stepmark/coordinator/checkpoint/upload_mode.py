@@ -35,6 +35,7 @@ class _Sample(NamedTuple):
     """Of the mean rank outside collectives: a lower bound of the job's delay, with less noise."""
     step_delay_seconds: float
     latency_seconds: float
+    """From the snapshot until the loss of a random machine no longer discards it."""
 
 
 class LossModel(NamedTuple):
