@@ -41,6 +41,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [prestart.md](prestart.md) | Running the job's set-up before its generation |
 | [local-snapshots.md](local-snapshots.md) | Snapshots in memory between checkpoints |
 | [disk-snapshots.md](disk-snapshots.md) | One snapshot buffer, and the others on the local disk, when memory is short |
+| [adopted-attempts.md](adopted-attempts.md) | Finishing the checkpoint that a lost machine interrupted |
 | [background-archive.md](background-archive.md) | Milestones, and archiving in the background |
 | [waits.md](waits.md) | Every wait, and what ends it |
 | [resizing.md](resizing.md) | The commit of another worker count, and verified byte ranges |
