@@ -12,10 +12,12 @@ from stepmark.protocol.control import Command
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import Resize
 from tests.simulation.checker import Violation
+from tests.simulation.notice_faults import send_notice
 from tests.simulation.random_faults import RESIZE_SEEDS
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     find_agent,
+    has_full_redundancy,
     heal_network,
     start_cluster,
     stop_and_shut_down,
@@ -91,6 +93,19 @@ def test_resize_without_permission_or_with_a_refusing_rank_changes_nothing():
     assert "cannot be resharded" in wait_for_refusal(cluster)
     cluster.refusing_ranks = set()
     resize_and_stop(cluster, 6)
+
+
+def test_notice_moves_the_data_after_a_rank_has_refused_the_resize():
+    cluster = create_stopped_cluster(storage_nodes=5)
+    cluster.refusing_ranks = {5}
+    relaunch_job(cluster, 6, "workers")
+    cluster.run_until(lambda: cluster.list_events("assignment")[-1]["workers"] == 6)
+    host = cluster.list_hosts("storage")[0]
+    send_notice(cluster, host)
+    cluster.run_until(lambda: host not in cluster.hosts)
+    assert cluster.list_events("reclaimed")[0]["has_exited"]
+    assert "cannot be resharded" in cluster.checker.newest.outcome.refusal
+    assert has_full_redundancy(cluster)
 
 
 @pytest.mark.parametrize(("workers", "allowed_changes"), [(4, ()), (3, ("workers",))])

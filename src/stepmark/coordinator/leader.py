@@ -370,7 +370,7 @@ class Leader:
         return [report for report in spares if not find_refusal(report, group.requirements)]
 
     def _is_restoring(self) -> bool:
-        if self.record.outcome:
+        if self._outcome or self.record.outcome:  # An evacuation may delay the outcome's commit.
             return False
         return not self.group.is_running if self.group else self.set_commit.attempt is not None
 
