@@ -63,7 +63,7 @@ an effective L of 15 s needs D = 13.4 s (**projected**). These runs do not show 
 
 Seeds from 89,000,000 destroy one or two machines whose parts are durable, and inject another fault into 40% of the adoptions.
 
-| Of 600 seeds, which all pass | Count |
+| Of 600 seeds with the first version, which all pass | Count |
 |---|---|
 | Tries | 892 |
 | With two or more lost ranks | 393 |
@@ -72,6 +72,8 @@ Seeds from 89,000,000 destroy one or two machines whose parts are durable, and i
 | Aborted: a holder failed, or a fragment was damaged or unavailable | 136 |
 | Aborted at the deadline | 9 |
 | Ended with their leader or their launch | 81 |
+
+With the final rules, 360 further seeds pass, 60 of them with `--prestart`. They commit 318 of 484 tries.
 
 The simulator catches six [planted bugs](../docs/internals/simulator.md#planted-bugs). An unacknowledged or degraded object gets into a
 manifest only if the read-back is disabled too.

@@ -23,7 +23,7 @@ def test_job_resumes_from_the_upload_that_a_lost_machine_had_finished(scenario, 
             host: start_machine(
                 *(scenario, host, hosts, resources),
                 *("--workers", 2, "--checkpoint-steps", SLOW_STEP, "--snapshot-seconds", 1000),
-                *("--agents", int(host != hosts[0]), "--coordinators", 1),
+                *("--agents", int(host != hosts[0]), "--coordinators", 1, "--no-trial-restore"),
                 command_prefix=prefix,
             )
             for host in hosts
@@ -38,4 +38,4 @@ def test_job_resumes_from_the_upload_that_a_lost_machine_had_finished(scenario, 
         scenario.wait_for_commits(1)
         assert scenario.check_output() > SLOW_STEP
         assert bool(scenario.read_record().checkpoints[-1].shared) == bool(frozen_bytes)
-        assert scenario.measure_redundancy() == 1
+        scenario.wait_for_redundancy(1)

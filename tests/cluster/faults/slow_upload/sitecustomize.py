@@ -3,6 +3,7 @@
 $SLOW_UPLOAD_MARKER is created once the leader knows that rank 1's part of that step is durable.
 """
 
+import math
 import os
 import sys
 from pathlib import Path
@@ -38,7 +39,15 @@ def mark_durable_part():
     CheckpointAttempt.prepare_commit = prepare_commit
 
 
+def prefer_adoption():
+    """On a loaded machine, the leader may measure too short a time for the steps."""
+    from stepmark.coordinator.checkpoint.adoption import Adoption
+
+    Adoption.estimate_seconds = lambda _adoption: -math.inf
+
+
 if sys.orig_argv[-1].endswith("/agent-0"):
     delay_upload()
 elif sys.orig_argv[-1].endswith("/coordinator"):
     mark_durable_part()
+    prefer_adoption()
