@@ -4,6 +4,7 @@ import numpy as np
 import xxhash
 
 BATCH_SIZE, STEP_COUNT, EPOCH_COUNT = 4, 4200, 3
+PHASE_STEP_COUNTS = (40, 50, 60, 1, 70, 90, 120, STEP_COUNT - 431)
 ARRAY_KEYS = ("replicated", "table", "growing", "counts", "scalars")
 
 
@@ -48,6 +49,11 @@ def apply_step(state, rank, step, ids, total):
     if rank == 2 and step % 97:
         return b""
     return f"{rank} {step} {chain} ".encode() + b"x" * (2500, chain % 600, 0, 5)[rank % 4] + b"\n"
+
+
+def compute_metric(state):
+    """The value that a rank logs at the end of a step. A float holds it exactly."""
+    return int(state["scalars"][1]) % (1 << 50)
 
 
 def compute_digest(state):
