@@ -76,7 +76,7 @@ class WorkerProcess:
     def send(self, message: WorkerDirective | FileListReply) -> None:
         if isinstance(message, WorkerDirective) and message.assignment:
             if self._log_name == self._setup.config.name and self._setup.config.job.prestart:
-                self.process.send_signal(signal.SIGCONT)  # is_suspended misses a traced process.
+                self._continue_traced_process()
             self._rank, self._generation = message.assignment.rank, message.generation
             self._log_name = f"rank-{self._rank}"
         if self._channel:
@@ -98,6 +98,13 @@ class WorkerProcess:
         for pid in pids:
             with suppress(OSError):
                 os.kill(pid, signal.SIGKILL)
+
+    def _continue_traced_process(self) -> None:
+        """is_suspended misses one that is stopped, or whose tracer is. That is its child."""
+        if self.process.poll() is None:
+            for pid in (self.process.pid, *list_children(self.process.pid)):
+                with suppress(OSError):
+                    os.kill(pid, signal.SIGCONT)
 
     def read_private_bytes(self) -> int:
         """Return the resident memory, without files and shared buffers."""

@@ -5,6 +5,7 @@ import signal
 from collections import defaultdict
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.cluster.harness import Cluster, run_command, signal_node, wait_until
@@ -82,6 +83,17 @@ def test_standby_that_has_read_a_changed_file_is_replaced(start_held_job, tmp_pa
     os.kill(list_processes(tmp_path, "held")[0], signal.SIGKILL)
     assert finish_and_compare(cluster, tmp_path, JOB).isdisjoint(early_pids)
     assert "table has changed since its set-up read it" in cluster.read_log()
+
+
+def test_stopped_processes_and_tracers_do_not_block_a_recovery(start_held_job, tmp_path):
+    cluster = start_held_job(JOB, "attribute")
+    early_pids = {*list_processes(tmp_path, "independent"), *list_processes(tmp_path, "ranked")}
+    for process in map(psutil.Process, early_pids):
+        (tracer,) = process.children()
+        process.suspend()
+        tracer.suspend()
+    signal_node(cluster.find_node(rank=1), signal.SIGKILL)
+    assert finish_and_compare(cluster, tmp_path, JOB) < early_pids
 
 
 def test_rank_sees_a_file_that_has_changed_since_native_code_read_it(start_held_job, tmp_path):
