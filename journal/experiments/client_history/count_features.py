@@ -32,6 +32,7 @@ def list_occurrences(directory):
         elif kind in ("manifest", "backup", "old_disk", "second_host", "stop_at_step", "setup_version"):
             yield kind
         elif kind == "status" and event["value"]:
+            yield from ["status with extra agents"] * bool(event["value"].get("extra_agents"))
             yield from ["status with a non-finite value"] * bool(event["value"].get("non_finite"))
     paths = [*directory.glob("events-*.jsonl"), *directory.glob("m*/events.jsonl")]
     for event in {str(event): event for path in paths for event in load_lines(path)}.values():
