@@ -5,6 +5,7 @@ stepmark run lightning_step_time.py:train --workers RANKS --dir run -- RANKS WID
 """
 
 import functools
+import os
 import statistics
 import sys
 import time
@@ -23,6 +24,14 @@ class Model(lightning.LightningModule):
         self.layers = nn.Sequential(*(nn.Linear(width, width) for _ in range(4)))
         self.times = []
 
+    def on_train_batch_start(self, batch, batch_index):
+        """Give all threads of a rank one core, and wait until the standbys have imported."""
+        if (self.current_epoch, batch_index) == (0, 6):
+            core = sorted(os.sched_getaffinity(0))[self.global_rank]
+            for thread_id in os.listdir("/proc/self/task"):
+                os.sched_setaffinity(int(thread_id), [core])
+            time.sleep(12 if isinstance(self.trainer, Trainer) else 0)
+
     def training_step(self, batch, batch_index):
         if batch_index % 2 == 0:
             self.times.append(time.perf_counter())
@@ -38,7 +47,7 @@ def fit_model(create_trainer):
     rank_count, width = map(int, sys.argv[1:])
     lightning.seed_everything(0)
     torch.set_num_threads(1)
-    dataset = TensorDataset(torch.randn(rank_count * 128 * 2 * 50, width))
+    dataset = TensorDataset(torch.randn(rank_count * 128 * 2 * 12, width))
     options = {"logger": False, "enable_progress_bar": False, "enable_checkpointing": False}
     trainer = create_trainer(
         accelerator="cpu", devices=rank_count, max_epochs=2, accumulate_grad_batches=2, **options
