@@ -18,6 +18,9 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [changed-buffers.md](changed-buffers.md) | Comparing the bytes of an upload with their seal |
 | [checkpoint-cpu.md](checkpoint-cpu.md) | The passes over a checkpoint's bytes, and the CPU time of restarts |
 | [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
+| [lightning.md](lightning.md) | The adapter for PyTorch Lightning, and its step time |
+| [metrics.md](metrics.md) | Logged values inside the output stream |
+| [bad-nights.md](bad-nights.md) | Values that are not finite, `--stop-at-step`, and logs |
 | [encryption.md](encryption.md) | Encryption by default |
 | [cluster-runs.md](cluster-runs.md) | The questions that need many machines, and their cost |
 | [coding.md](coding.md) | Code width; colocated against dedicated storage |

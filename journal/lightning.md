@@ -1,0 +1,51 @@
+# The adapter for PyTorch Lightning
+
+## Problem
+
+Lightning's own resume is not exact inside an epoch. A port by hand took about 90 lines of private interfaces, checked neither data nor variables, and exported no weights.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A callback | The counters are inconsistent in `on_train_batch_end`, and a callback cannot position the loader. |
+| Lightning's checkpoint, loaded through `ckpt_path` | Its loops infer where they stopped from their counters, and the running sums of `self.log` are lost. |
+| Let `fit` run up to its first batch, then restore in place | Chosen. No restart logic runs, and the module is an ordinary entry of the state. |
+
+The boundary lies before an update's first batch, so an epoch's last step includes the next `on_train_epoch_start`. A boundary before that hook is simpler,
+but a hook that changes the dataset would then come after the epoch's first read.
+
+`ModelCheckpoint` asks the disk whether a name is taken, so a repeated step wrote a `-v1` file. Turning its version counter off would overwrite the files of other runs.
+The adapter answers from a saved list instead.
+
+The validation loaders' variables were first attributes of an object with `state_dict`. A dataset with its own generator was then refused only at the first recovery.
+They are now attributes of a module, whose changes the check of the variables covers.
+
+## Checks
+
+Each case ran once with `tests/cluster/pytorch/lightning_jobs.py`, and compared the weights, the counters, the checkpoint files and every logged value except a clock reading. All were equal.
+
+| Ranks | Features | Kills | Reference |
+|---|---|---|---|
+| 2 | Accumulation, torchmetrics, a plateau scheduler | 3 | Lightning alone |
+| 2 | Manual optimization, `max_steps` inside an epoch | 3 | Lightning alone |
+| 1 | DDP, validation inside an epoch, `limit_train_batches`, early stopping | 2 | Lightning alone, with `OMP_NUM_THREADS=1`. Without that variable its last bits differed. |
+| 1 | Augmentation, dropout, a progress bar | 6 | No faults |
+| 2 | The same, bfloat16, clipping, `WeightAveraging`, `LearningRateMonitor` | 5 | No faults |
+| 2 | An endless stream | 3 | No faults. Lightning alone differs, because it never calls the dataset's `set_epoch`. |
+| 3 | Augmentation, loader processes, early stopping | 4 | No faults |
+
+## Step time
+
+`experiments/lightning_step_time.py 2 1280` has 2 ranks with one core each, and 26 MB of gradients. Median updates of alternating runs, on a machine with a load of about 55:
+
+| Lightning alone, over Gloo | Stepmark | Difference |
+|---|---|---|
+| 198.3 ms | 205.7 ms | 3.7% |
+| 197.5 ms | 199.3 ms | 0.9% |
+| 189.0 ms | 197.5 ms | 4.5% |
+
+That misses the target of 2%. The figures include the encrypted exchange, the replay check's checksums and the check for values that are not finite.
+Under a profiler, `TorchLoader` added about 0.7 ms to each batch, so updates of a few milliseconds are slowed by far more than that share.
+
+The first measurement showed twice the time. The standbys were importing Lightning on the same three cores during the whole short run.
