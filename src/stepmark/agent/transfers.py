@@ -22,7 +22,13 @@ from stepmark.agent.workspaces import BoundedWorkspace, BufferWorkspace, Spool, 
 from stepmark.backoff import compute_backoff_seconds
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
-from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockHasher, BlockView, combine_digests
+from stepmark.parts.blocks import (
+    CHANGED_BUFFER_ERROR,
+    BlockHasher,
+    BlockView,
+    combine_digests,
+    compute_digests_in_threads,
+)
 from stepmark.parts.download import download_object, download_part, get_buffer_size, matches_digest
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
@@ -53,6 +59,7 @@ class Transfers:
         disk_files = config.memory.disk_files if config.memory else ()
         self.files = BufferFiles(disk_files, config.agent_count, config.job.failure_timeout / 2)
         self._job = config.job
+        self._thread_count = config.copy_threads
         self._data_dir = Path(config.data_dir)
         self._buffers = buffers
         self._uploader = Uploader(config.credentials, config.job)
@@ -67,7 +74,7 @@ class Transfers:
         if action.snapshot.error:
             return Upload(action.snapshot, error=action.snapshot.error)
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
-        digests = BlockView(part).compute_block_digests()
+        digests = compute_digests_in_threads(part, self._thread_count)
         self._sealed[action.buffer_index] = (action.snapshot, digests)
         is_compared = len(part) >= MINIMUM_PART_BYTES
         seal = Seal(

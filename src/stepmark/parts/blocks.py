@@ -1,12 +1,14 @@
 """An object as a sequence of blocks in a buffer: digests, and the blocks that changed."""
 
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import xxhash
 
 from stepmark.errors import CorruptionError
 
 BLOCK_BYTES = 256 << 10
+DIGEST_TASK_BYTES = 2048 * BLOCK_BYTES
 CHANGED_BUFFER_ERROR = "a buffer was corrupted: it changed after it was sealed"
 
 
@@ -74,6 +76,16 @@ class BlockHasher:
         self._hashers[end] = hasher
         if end in self._deferred:
             self._update_block(end, self._deferred.pop(end))
+
+
+def compute_digests_in_threads(buffer: memoryview, thread_count: int) -> list[bytes]:
+    """Return the digests of buffer's blocks. xxhash releases the GIL."""
+    starts = range(0, len(buffer), DIGEST_TASK_BYTES)
+    if min(thread_count, len(starts)) < 2:
+        return BlockView(buffer).compute_block_digests()
+    views = [BlockView(buffer[start : start + DIGEST_TASK_BYTES]) for start in starts]
+    with ThreadPoolExecutor(thread_count) as executor:
+        return [d for run in executor.map(BlockView.compute_block_digests, views) for d in run]
 
 
 def combine_digests(block_digests: Sequence[bytes]) -> bytes:
