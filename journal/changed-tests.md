@@ -573,3 +573,4 @@ Not yet read by a model that did not write the change. The first four are in `te
 | `test_record_and_tables_stay_bounded_while_machines_are_replaced`, in `test_churn_scenarios.py` | It lowers the new limit on the process ids of former nodes, like the other limits. | The new list must stay bounded too. |
 | The follower's test in `tests/unit/reader/test_changed_source.py` | It replaces `follow_views` in `reader.output`, to which the loop over commits has moved. | The views and the assertions are the same. |
 | `test_closed_receiver_stops_only_its_own_streams` | A closed holder of parity stops one stream, not two | It is stricter. Parity streams now advance separately, and a new test covers the limit of their lead. |
+| `test_sender_ahead_of_its_schedule_pauses_in_its_guard` | Deleted | A sender now uses its guard with a small window, which `test_sender_in_its_guard_keeps_few_chunks_in_transit` checks. |

@@ -1,6 +1,6 @@
-"""On PYTHONPATH, gates every upload, and rotates through GATED_VARIANTS, such as "32:0.8,24:0".
+"""On PYTHONPATH, gates every upload, and rotates through GATED_VARIANTS, such as "32,24".
 
-A variant gives the longest duration in seconds, and GUARD_SCHEDULE_SHARE. Without the
+A variant gives the longest duration in seconds. Without the
 variable it only traces the rounds that each agent sends.
 With SLOW_FROM_STEP, this machine then does 40% more work. See journal/gated-uploads.md.
 """
@@ -11,7 +11,7 @@ import os
 import sys
 import time
 
-VARIANTS = [text.split(":") for text in os.environ.get("GATED_VARIANTS", "").split(",") if text]
+VARIANTS = [float(text) for text in os.environ.get("GATED_VARIANTS", "").split(",") if text]
 STORED_BYTES = 500e6
 
 
@@ -25,16 +25,13 @@ def force_gating():
 
 def rotate_variants():
     from stepmark.agent.node import AgentNode
-    from stepmark.parts import gated_sender
 
     plan_upload = AgentNode._plan_upload
 
     def plan_variant(self, action):
         rate, gating = plan_upload(self, action)
         if gating:
-            variant = VARIANTS[action.snapshot.attempt % len(VARIANTS)]
-            seconds, gated_sender.GUARD_SCHEDULE_SHARE = map(float, variant)
-            rate = STORED_BYTES / seconds
+            rate = STORED_BYTES / VARIANTS[action.snapshot.attempt % len(VARIANTS)]
         return rate, gating
 
     AgentNode._plan_upload = plan_variant

@@ -1,6 +1,6 @@
 """On PYTHONPATH, gates every upload, rotates through WINDOW_VARIANTS, and traces each upload.
 
-A variant is WINDOW:SECONDS:GUARD_SCHEDULE_SHARE, as in "0:32:0.8,3:32:0.8,3:50:0". WINDOW is
+A variant is WINDOW:SECONDS:GUARD_SHARE, as in "0:32:0.8,3:32:0.8,3:44:0". WINDOW is
 MIN_WINDOW_SIZE, or 0 for unwindowed.py, and SECONDS is the schedule. Attempt n has variant n modulo
 their count, so local snapshots must be off. See journal/short-commits.md.
 """
@@ -44,13 +44,29 @@ def rotate_senders():
         return plan_upload(self, action)
 
     def create_sender(code, streams, transfer):
-        has_window, seconds, gated_sender.GUARD_SCHEDULE_SHARE = select_variant(settings["attempt"])
+        has_window, seconds, guard_share = select_variant(settings["attempt"])
         if transfer.bytes_per_second:
             transfer.bytes_per_second = code.share_size * len(streams) / seconds
         sender_class = gated_sender.GatedSender if has_window else unwindowed.ObjectSender
-        return trace_sender(sender_class(code, streams, transfer), **settings)
+        sender = sender_class(code, streams, transfer)
+        if has_window and guard_share:
+            pause_in_guard(sender, guard_share)
+        return trace_sender(sender, **settings)
 
     AgentNode._plan_upload, upload.GatedSender = plan_variant, create_sender
+
+
+def pause_in_guard(sender, schedule_share):
+    """Only a stream that would not finish in schedule_share of its time sends in the guard."""
+    find_free_stream = sender._find_free_stream
+
+    def find_stream(streams):
+        if (stream := find_free_stream(streams)) and sender._gate.get_open_seconds() <= 0:
+            is_late = sender._get_due_time(schedule_share * stream.sent_bytes) <= time.monotonic()
+            return stream if is_late else None
+        return stream
+
+    sender._find_free_stream = find_stream
 
 
 def trace_sender(sender, generation, attempt):

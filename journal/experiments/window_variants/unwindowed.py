@@ -8,13 +8,14 @@ from operator import attrgetter
 
 from stepmark.parts import streams as current
 from stepmark.parts.coding import ErasureCode
-from stepmark.parts.gated_sender import GUARD_SCHEDULE_SHARE
 from stepmark.parts.messages import CREDIT_BYTES, Credit
 from stepmark.parts.streams import CANCELLATION_SECONDS, MAX_LAG_SECONDS, ROUND_BYTES, Stream
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.gate import Gate, GatePoller
 from stepmark.storage.credits import FENCE_CHECK_SECONDS, GUARD_CREDIT_SECONDS, MAX_CREDIT_SECONDS
 from stepmark.transport.sockets import has_buffered_input, receive_batches, send_message
+
+GUARD_SCHEDULE_SHARE = 0.8
 
 
 @dataclass

@@ -18,8 +18,6 @@ from stepmark.parts.transfer import Transfer
 from stepmark.protocol.gate import GatePoller
 from stepmark.transport.sockets import has_buffered_input
 
-GUARD_SCHEDULE_SHARE = 0.8
-"""A sender uses its guard, which delays the exchange, only to finish in this share of its time."""
 MAX_PARITY_BYTES = 32 << 20
 """Parity that is encoded and not yet sent. Within it, a closed gate stops no other stream."""
 ACKNOWLEDGEMENT_SECONDS = 0.1
@@ -38,7 +36,7 @@ class GatedSender(ObjectSender):
     def __init__(self, code: ErasureCode, streams: list[Stream], transfer: Transfer) -> None:
         super().__init__(code, streams, transfer)
         assert transfer.gating
-        self._gating = transfer.gating
+        self._gating, self._gate = transfer.gating, transfer.gating.gate
         self._start_time = max(self._start_time, self._gating.due_time)
         self._sizes = {stream: code.get_fragment_size(stream.number) for stream in streams}
         self._parity = {s: deque[memoryview]() for s in streams if code.is_parity(s.number)}
@@ -51,7 +49,7 @@ class GatedSender(ObjectSender):
 
     def _iterate_rounds(self) -> Generator[None, None, None]:
         by_descriptor = {s.connection.fileno(): s for s in self._streams if s.connection}
-        with GatePoller(self._gating.gate) as poller:
+        with GatePoller(self._gate) as poller:
             for stream in by_descriptor.values():
                 assert stream.connection
                 poller.add_connection(stream.connection)
@@ -90,7 +88,7 @@ class GatedSender(ObjectSender):
                 self._send_chunk(streams[0], is_free=bool(self._find_free_stream(streams[:1])))
         elif not self._is_window_full() and (stream := self._find_free_stream(streams)):
             self._send_chunk(stream, is_free=True)
-        elif self._read_offset < self._get_read_limit() and self._may_work(self._read_offset):
+        elif self._read_offset < self._get_read_limit() and not self._gate.is_any_rank_working():
             self._read_stripe()
         else:
             return min(seconds, CANCELLATION_SECONDS)
@@ -104,16 +102,10 @@ class GatedSender(ObjectSender):
         may_lag = self._gating.may_lag
         return self._get_due_time((offset + self._code.share_size) / 2 if may_lag else offset)
 
-    def _may_work(self, offset: int) -> bool:
-        """Whether this machine's ranks wait. In their guard, the bytes at offset must be late."""
-        gate = self._gating.gate
-        is_late = self._get_due_time(GUARD_SCHEDULE_SHARE * offset) <= time.monotonic()
-        return not gate.is_any_rank_working() and (is_late or gate.get_open_seconds() > 0)
-
     def _is_window_full(self) -> bool:
         oldest_time = time.monotonic() - ACKNOWLEDGEMENT_SECONDS
         count = sum(send_time > oldest_time for send_time in self._send_times.values())
-        return count + 1 > compute_window_size(self._gating.gate.get_open_seconds())
+        return count + 1 > compute_window_size(self._gate.get_open_seconds())
 
     def _get_read_limit(self) -> int:
         """Return the offset up to which the parity fits into MAX_PARITY_BYTES."""
@@ -127,7 +119,7 @@ class GatedSender(ObjectSender):
         for stream in streams:
             has_credit = stream.sent_bytes < stream.granted_bytes and now < stream.credit_deadline
             if has_credit and (stream not in self._parity or stream.sent_bytes < read_limit):
-                return stream if self._may_work(stream.sent_bytes) else None
+                return None if self._gate.is_any_rank_working() else stream
         return None
 
     def _send_chunk(self, stream: Stream, is_free: bool) -> None:

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.coordinator.checkpoint.upload_mode import (
+    FIXED_STEP_COUNT,
     PROBE_PERIOD,
     SAMPLE_COUNT,
     LossModel,
@@ -106,3 +107,19 @@ def test_held_commits_and_the_first_of_a_generation_are_no_measurements():
     job = Job()
     for job.generation in range(1, COMMIT_COUNT):
         assert job.run_commits(1) == [False]
+
+
+@pytest.mark.parametrize(
+    ("model", "expected_seconds"),
+    [
+        pytest.param(MAIN_MODEL, 36.0, id="not_adoptable"),
+        pytest.param(LossModel(0.05, 10800.0, None, True), 48.0, id="adoptable"),
+        pytest.param(LossModel(0.05, 1800.0, None, True), 36.0, id="short_best_interval"),
+        pytest.param(LossModel(0.05, 10800.0, 50.0, True), 40.0, id="fixed_interval"),
+    ],
+)
+def test_slow_ranks_get_more_time_only_if_a_recovery_finishes_the_attempt(model, expected_seconds):
+    job = Job()
+    job.run_commits(SAMPLE_COUNT, model)
+    upload_seconds = job.rank_bytes / job.modes.choose_gated_rate(model)
+    assert upload_seconds + FIXED_STEP_COUNT * job.step_seconds == pytest.approx(expected_seconds)

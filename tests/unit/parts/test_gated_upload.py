@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
 from types import SimpleNamespace
@@ -115,16 +115,7 @@ def test_ranks_that_never_wait_upload_at_the_minimum_rate(upload):
     assert upload.transfer.gated_bytes == 0
 
 
-def test_sender_ahead_of_its_schedule_pauses_in_its_guard(upload):
-    upload.gate.close_between(time.monotonic(), math.inf)
-    upload.start()
-    assert not wait([upload.future], 0.3).done and upload.transfer.total_bytes == 0
-    upload.gate.open()
-    upload.check_result()
-
-
-def test_late_sender_gets_credits_from_holders_in_their_guards(upload, monkeypatch):
-    monkeypatch.setattr(gated_sender, "GUARD_SCHEDULE_SHARE", 0.0)
+def test_sender_gets_credits_from_holders_in_their_guards(upload):
     upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, may_lag=True))
     for gate in upload.gates:
         gate.close_between(time.monotonic(), math.inf)
@@ -227,7 +218,6 @@ def test_object_is_intact_whatever_the_gates_do(upload, seed):
 
 
 def test_sender_in_its_guard_keeps_few_chunks_in_transit(upload, monkeypatch):
-    monkeypatch.setattr(gated_sender, "GUARD_SCHEDULE_SHARE", 0.0)
     monkeypatch.setattr(gated_sender, "ACKNOWLEDGEMENT_SECONDS", math.inf)
     receive_batches = credits.receive_batches
     monkeypatch.setattr(

@@ -211,7 +211,8 @@ class Checkpoints(Committer):
         mean_seconds = min(config.seconds_between_failures, observed_seconds)
         if self.get_intervals(record).snapshot_seconds:
             mean_seconds /= estimate_machine_loss_share(record)
-        model = LossModel(self._measurements.costs.snapshot_seconds, mean_seconds, interval_seconds)
+        cost = self._measurements.costs.snapshot_seconds
+        model = LossModel(cost, mean_seconds, interval_seconds, config.uses_local_snapshots)
         if rate := modes.choose_gated_rate(model):
             attempt.enable_gating(rate)
             self._measurements.select_receiver_weights(is_gated=True)

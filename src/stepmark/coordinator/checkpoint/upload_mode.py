@@ -9,14 +9,17 @@ from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from stepmark.coordinator.checkpoint.intervals import LATENCY_FACTOR
 from stepmark.coordinator.checkpoint.receivers import compute_receiver_weights
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import StepTotals
 
 IDLE_BYTES_PER_SECOND = 150e6
 """What a machine both sends and receives in each second that its rank waits."""
-MAX_GATED_SECONDS = 36.0
+BASE_GATED_SECONDS = 36.0
 """Between 30 and 45 s, the longer rollback and the shorter delay of the steps about cancel."""
+MAX_GATED_SECONDS = 48.0
+"""If a recovery finishes the attempt, the slowest ranks add little to the mean rollback."""
 MAX_DURATION_RATIO = 4
 """The slowest rank gets at most this multiple of the time that the median rank needs."""
 FIXED_STEP_COUNT = 2
@@ -42,12 +45,18 @@ class LossModel(NamedTuple):
     snapshot_seconds: float
     seconds_between_machine_losses: float
     fixed_interval_seconds: float | None
+    is_adoptable: bool = False
+    """Whether a recovery finishes the attempt once the lost rank's part is durable."""
 
-    def get_max_latency_seconds(self) -> float:
+    def get_max_latency_seconds(self, delay_seconds: float) -> float:
+        """It exceeds BASE_GATED_SECONDS only if that keeps no checkpoints further apart."""
+        cost = self.snapshot_seconds + delay_seconds
+        free_seconds = math.sqrt(2 * cost * self.seconds_between_machine_losses) / LATENCY_FACTOR
+        limit = min(MAX_GATED_SECONDS, max(BASE_GATED_SECONDS, free_seconds * self.is_adoptable))
         interval = min(
             self.fixed_interval_seconds or math.inf, self.seconds_between_machine_losses / 2
         )
-        return min(MAX_GATED_SECONDS, INTERVAL_SHARE * interval)
+        return min(limit, INTERVAL_SHARE * interval)
 
     def compute_lost_fraction(self, delay_seconds: float, latency_seconds: float) -> float:
         cost, mean_seconds = (
@@ -102,15 +111,15 @@ class UploadModes:
             return 0.0
         idle_rate = IDLE_BYTES_PER_SECOND * self._idle_seconds / self.step_seconds
         fixed_seconds = FIXED_STEP_COUNT * self.step_seconds
-        max_seconds = model.get_max_latency_seconds() - fixed_seconds
+        paced = _estimate_costs(self._samples[False])
+        measured = _estimate_costs(self._samples[True]) if self._samples[True] else None
+        delay_seconds = measured[0] if measured else EXPECTED_DELAY_SHARE * paced[0]
+        max_seconds = model.get_max_latency_seconds(delay_seconds) - fixed_seconds
         if idle_rate * max_seconds < self._rank_bytes:
             return 0.0
         upload_seconds = min(max_seconds, MAX_DURATION_RATIO * self._rank_bytes / idle_rate)
-        paced = _estimate_costs(self._samples[False])
         latency_seconds = upload_seconds + fixed_seconds
-        gated = EXPECTED_DELAY_SHARE * paced[0], latency_seconds
-        if self._samples[True]:
-            gated = _estimate_costs(self._samples[True])
+        gated = measured or (delay_seconds, latency_seconds)
         paced_fraction = model.compute_lost_fraction(*paced)
         is_better = model.compute_lost_fraction(*gated) < paced_fraction
         may_gain = is_better or model.compute_lost_fraction(0.0, latency_seconds) < paced_fraction
