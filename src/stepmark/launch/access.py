@@ -14,7 +14,7 @@ from stepmark.reader.run_directory import CREATED_NAME, LAUNCH_NAME, TOKEN_NAME,
 
 _FILE_NAMES = "|".join(map(re.escape, (CREATED_NAME, EVENT_LOG_NAME, LAUNCH_NAME, TOKEN_NAME)))
 _RESERVED_NAME = re.compile(
-    rf"(storage|witness|agent|coordinator)(-\d+)?|logs|cache|trace|{LEASE_DIRECTORY_NAME}"
+    rf"(storage|witness|agent|coordinator)(-\d+)?|logs|log-entries|cache|trace|{LEASE_DIRECTORY_NAME}"
     rf"|({_FILE_NAMES})(\.new)?"
 )
 

@@ -11,8 +11,8 @@ import msgspec
 from msgspec import Meta, Struct
 
 LOG_DIRECTORY_NAME = "logs"
-ENTRY_DIRECTORY_NAME = "entries"
-"""Below the logs. It has each log again, as one LogEntry for each line of JSON."""
+ENTRY_DIRECTORY_NAME = "log-entries"
+"""It has each rank's log again, as one LogEntry for each line of JSON."""
 MAX_FILE_BYTES = 16 << 20
 MAX_EVENT_LOG_BYTES = 256 << 20
 _rotation_lock = threading.Lock()
@@ -54,14 +54,14 @@ def append_to_log(path: Path, data: bytes, max_bytes: int, must_sync: bool = Fal
 
 
 def append_entry(run_dir: str, entry: LogEntry) -> None:
-    (directory := Path(run_dir, LOG_DIRECTORY_NAME, ENTRY_DIRECTORY_NAME)).mkdir(exist_ok=True)
+    (directory := Path(run_dir, ENTRY_DIRECTORY_NAME)).mkdir(exist_ok=True)
     data = msgspec.json.encode(entry) + b"\n"
     append_to_log(directory / f"rank-{entry.rank}.jsonl", data, MAX_FILE_BYTES)
 
 
 def read_entry_files(run_dir: str | Path, rank: int | None) -> Iterator[bytes]:
     """Skip a file that cannot be read, as one that a rotation has just renamed."""
-    directory = Path(run_dir, LOG_DIRECTORY_NAME, ENTRY_DIRECTORY_NAME)
+    directory = Path(run_dir, ENTRY_DIRECTORY_NAME)
     for path in sorted(directory.glob(f"rank-{'*' if rank is None else rank}.jsonl*")):
         with suppress(OSError):
             yield path.read_bytes()

@@ -18,11 +18,10 @@ def test_log_keeps_its_newest_lines_in_two_files(tmp_path):
 
 
 def test_reader_gets_the_intact_entries_of_the_reachable_machines(tmp_path, capsys):
-    (tmp_path / "logs").mkdir()
     entries = [logs.LogEntry(1.0, "host", rank, 1, 5, "text\n") for rank in (1, 10)]
     for entry in entries:
         logs.append_entry(str(tmp_path), entry)
-    (tmp_path / "logs/entries/rank-1.jsonl.1").write_bytes(b'{"unix_time":')
+    (tmp_path / "log-entries/rank-1.jsonl.1").write_bytes(b'{"unix_time":')
     server, client = socket.socketpair()
 
     def acquire_connection(node_id):
