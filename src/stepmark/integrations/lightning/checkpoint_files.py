@@ -30,10 +30,15 @@ class CheckpointFiles:
             callback.file_exists = self._reserve_path
             if trainer.is_global_zero:
                 paths += callback._fs.find(callback.dirpath)
-        self._paths = dict.fromkeys(trainer.strategy.broadcast(paths))
+        self._earlier_paths = trainer.strategy.broadcast(paths)
+        self._paths: dict[str, None] = {}
         self._file_systems = [callback._fs for callback in callbacks]
         self._remove_file = trainer.strategy.remove_checkpoint
         trainer.strategy.remove_checkpoint = self._remove_checkpoint
+
+    def add_earlier_paths(self) -> None:
+        """Call it in step 0. The initial state must be the same in every process."""
+        self._paths.update(dict.fromkeys(self._earlier_paths))
 
     def state_dict(self) -> dict[str, Any]:
         return {"paths": list(self._paths)}

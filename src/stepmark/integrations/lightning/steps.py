@@ -63,6 +63,7 @@ class FitSteps:
         if shared_keys := job.state.keys() & own_state.keys():
             raise UsageError(f"state has the Trainer's own keys {sorted(shared_keys)}; rename them")
         own_state.update(job.state)  # The job may assign to its keys in a step.
+        self._checkpoint_files = job.state["checkpoint_files"]
         self._source = self._create_source(options)
         options = replace(
             options,
@@ -84,6 +85,8 @@ class FitSteps:
         self._window.batches.extend(batch.records)
         self._next_position = self._source.locate_step(batch.step)
         self._logger.begin_step(batch.step)
+        if batch.step == 0:
+            self._checkpoint_files.add_earlier_paths()
         return True
 
     def prepare_batch(self) -> bool:
