@@ -15,7 +15,7 @@ export PYTHONPATH=$copy/src PYTHONPYCACHEPREFIX=$directory/pycache
 run_schedule() {
     local features="${*:3}" feature
     RANDOM=$1
-    for feature in adoption disk_snapshots prestart disks ${EXTRA_FEATURES:-}; do
+    for feature in adoption disk_snapshots prestart disks stop_at_step; do
         ((RANDOM % 5 < 2)) && features+=" $feature"
     done
     HISTORY_FEATURES=$features HISTORY_LAYOUT=$2 "$python" "$copy/recorder.py" "$directory" "$1" "$seconds"
