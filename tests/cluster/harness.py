@@ -19,6 +19,8 @@ from stepmark.reader.run_directory import LAUNCH_NAME
 
 COMMAND = [sys.executable, "-m", "stepmark"]
 TIMEOUT_SECONDS = 90
+FRAMEWORK_TIMEOUT_SECONDS = 240
+"""For a launch that imports a training framework again after each fault."""
 
 
 def run_command(*arguments, check=True, **options):
@@ -117,8 +119,8 @@ class Cluster:
     def run(self, target, *args, exit_code=0, **options):
         return self.start(target, *args, **options).wait(exit_code)
 
-    def wait(self, exit_code=0):
-        wait_until(lambda: self.process.poll() is not None, self.read_log)
+    def wait(self, exit_code=0, timeout=TIMEOUT_SECONDS):
+        wait_until(lambda: self.process.poll() is not None, self.read_log, timeout)
         assert self.process.returncode == exit_code, self.read_log()
         return self
 

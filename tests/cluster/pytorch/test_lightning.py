@@ -12,7 +12,7 @@ from unittest.mock import Mock
 import pytest
 
 from stepmark import UsageError, Worker
-from tests.cluster.harness import TIMEOUT_SECONDS, read_command_output, run_command
+from tests.cluster.harness import FRAMEWORK_TIMEOUT_SECONDS, read_command_output, run_command
 from tests.cluster.pytorch.gates import REPOSITORY
 from tests.ports import allocate_port_ranges
 
@@ -37,7 +37,8 @@ def run_job(cluster, workers, kills=(), **settings):
     """Return the job's result, and what it has logged."""
     (directory := cluster.run_dir.with_suffix(".files")).mkdir()
     argument = json.dumps(settings | {"directory": str(directory), "kills": kills})
-    cluster.run(f"{JOBS}:train", argument, workers=workers, restart_limit=100, **OPTIONS)
+    cluster.start(f"{JOBS}:train", argument, workers=workers, restart_limit=100, **OPTIONS)
+    cluster.wait(timeout=FRAMEWORK_TIMEOUT_SECONDS)
     failures = [event["ranks"] for event in cluster.read_events("failure")]
     assert failures == [[rank] for _, rank in kills]
     assert len(list(directory.glob("prepared-*"))) == workers
@@ -55,7 +56,7 @@ def run_lightning_alone(directory, workers, **settings):
         "GLOO_SOCKET_IFNAME": "lo",
     }
     command = [sys.executable, JOBS, argument]
-    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS, env=environment)
+    subprocess.run(command, check=True, timeout=FRAMEWORK_TIMEOUT_SECONDS, env=environment)
     rows = remove_clocks(json.loads((directory / "metrics.json").read_text()))
     return json.loads((directory / "result.json").read_text()), rows
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import read_command_output, run_command
+from tests.cluster.harness import FRAMEWORK_TIMEOUT_SECONDS, read_command_output, run_command
 from tests.cluster.pytorch.gates import REPOSITORY
 from tests.cluster.pytorch.trainer_digests import compute_digest
 
@@ -23,7 +23,8 @@ def run_job(cluster, function_name, workers, exit_code=0, options=None, **settin
     directory.mkdir()
     argument = json.dumps(settings | {"directory": str(directory)})
     target = f"{JOBS}:{function_name}"
-    cluster.run(target, argument, exit_code=exit_code, workers=workers, **OPTIONS | (options or {}))
+    cluster.start(target, argument, workers=workers, **OPTIONS | (options or {}))
+    cluster.wait(exit_code, FRAMEWORK_TIMEOUT_SECONDS)
     results = [json.loads(path.read_text()) for path in sorted(directory.glob("result-*"))]
     return results, sorted(int(path.read_text()) for path in directory.glob("fault-*"))
 
