@@ -534,7 +534,7 @@ A model that wrote none of these changes read every changed line under `tests`, 
 
 ## Reads of a prestarted set-up
 
-Not yet read by a model that did not write the change.
+The [second reading](#second-reading-of-the-changes-after-423a9d73) is below.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -542,7 +542,7 @@ Not yet read by a model that did not write the change.
 
 ## Intervals from the first failure on
 
-Not yet read by a model that did not write the change.
+The [second reading](#second-reading-of-the-changes-after-423a9d73) is below.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -550,7 +550,7 @@ Not yet read by a model that did not write the change.
 
 ## Other platforms
 
-Not yet read by a model that did not write the change.
+The [second reading](#second-reading-of-the-changes-after-423a9d73) is below.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -559,10 +559,9 @@ Not yet read by a model that did not write the change.
 | `test_pairs_of_ranks_still_share_a_generator` (expected failure) | Replaced by `test_generator_that_pairs_of_ranks_share_needs_a_function` | It requires the refusal, and then makes the same comparison with the remedy. |
 | `test_function_for_an_object_keeps_the_attributes_outside_its_state_dict` (expected failure) | Replaced by `test_object_attributes.py` | The attribute is restored exactly, or refused by name. |
 
-
 ## Backups of original disks
 
-Not yet read by a model that did not write the change. The first four are in `tests/simulation/test_copied_disk_scenarios.py`.
+The [second reading](#second-reading-of-the-changes-after-423a9d73) is below. The first four are in `tests/simulation/test_copied_disk_scenarios.py`.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -574,3 +573,27 @@ Not yet read by a model that did not write the change. The first four are in `te
 | The follower's test in `tests/unit/reader/test_changed_source.py` | It replaces `follow_views` in `reader.output`, to which the loop over commits has moved. | The views and the assertions are the same. |
 | `test_closed_receiver_stops_only_its_own_streams` | A closed holder of parity stops one stream, not two | It is stricter. Parity streams now advance separately, and a new test covers the limit of their lead. |
 | `test_sender_ahead_of_its_schedule_pauses_in_its_guard` | Deleted | A sender now uses its guard with a small window, which `test_sender_in_its_guard_keeps_few_chunks_in_transit` checks. |
+
+## Second reading of the changes after `423a9d73`
+
+A model that wrote none of them has read the four sections above, and each change of an existing test up to `f6807884`.
+No test file was deleted. Files that only gained tests or follow a renamed interface are not listed.
+
+| Test | Verdict |
+|---|---|
+| `test_stored_library_job_resumes_to_the_expected_bits` | Tightened. It allowed `dependencies` on every platform, so a needless refusal of a format 5 job would have passed. It now does so only if a stored library's installed version differs. |
+| `test_memory_for_a_milestone_does_not_grow_with_its_parts` | Strict: the bound and the count of parts are the same. |
+| `test_spool_frees_unused_segments_and_detects_damage` | Strict: the descriptor must name the spool's file before, and not afterwards. |
+| `test_commands_on_one_host_share_a_domain` | Strict. Two loopback addresses now count as two domains on purpose, and the refusal uses other addresses. |
+| `test_early_reads.py` | Strict: it has the three old cases that remain valid, and the former expected failure. |
+| `test_interval_follows_a_burst_of_failures_and_recovers` | Strict: exact values, of which two now count the configured gap as one observation. |
+| The two former expected failures of resizes | Strict: exact, or refused by name, and the remedy is compared. |
+| `test_own_disks_that_start_after_the_election_of_a_copy_keep_their_files`, `test_one_own_disk_beside_those_of_a_copy_keeps_its_files` | Strict for the data. The status message about ignored disks is obsolete, and a failed backup's message has its own test. |
+| `test_two_old_images_of_an_earlier_launch_are_ignored_until_the_job_runs`, `test_new_leader_does_not_record_an_ended_process_in_place_of_its_successor`, the churn test, the follower's test | Strict |
+| `test_closed_receiver_stops_only_its_own_stream` | Strict: four streams must finish in both cases. |
+| `test_sender_ahead_of_its_schedule_pauses_in_its_guard` | Obsolete |
+| The audit's planted bug `corrupt_local_set_committed`, and its probes of gated uploads | Strict: the comparison of the seal is still disabled, and the probes follow moved code. |
+| The simulator's checker | Strict. The new fields of a write-back are left out of its comparison, and adoptions have their own invariants. `buffer` does not apply to a machine that has used the new mode with one buffer. |
+
+Four new tests of the Lightning and Trainer adapters have launches of 24 to 33 s. With four client histories on the same five cores,
+three exceeded the harness's timeout of 90 s while they still made progress. Their launches now have 240 s. No assertion has changed.
