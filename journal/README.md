@@ -84,6 +84,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [cost-estimator.md](cost-estimator.md) | Estimators of C, and the checkpoints that they need |
 | [peer-comparison.md](peer-comparison.md) | Lost time against PyTorch on 20 machines |
 | [comparison-64.md](comparison-64.md) | Lost time against PyTorch at 64 ranks, and against earlier versions |
+| [projection-check.md](projection-check.md) | The projection against runs with 200 random faults, beside 0.4.0 |
 | [rank-replay.md](rank-replay.md) | Rejected: replaying only the lost rank from a log |
 | [two-level-validation.md](two-level-validation.md) | The two-level projection against a long run |
 | [launches.md](launches.md) | The lifetime of `--allow-change` and of requests; recording lost variables |
