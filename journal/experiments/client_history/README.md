@@ -10,7 +10,8 @@ python recorder.py runs 7 240                 # seed 7, about 240 s of faults; a
 python recorder.py runs 8 0 create            # only faults during --create (about 30 s)
 python recorder.py runs 9 600 long            # faults of 130 to 320 s; not in the default mix
 python checker.py runs/7                      # exits 1 on a violation; HISTORY_VERBOSE=1 also lists refused requests
-python checker.py --self-test runs/7          # plants up to 28 violations; use a complete run without an upgrade
+python checker.py --self-test runs/7          # plants up to 37 violations in a complete run
+python count_features.py runs/[0-9]*          # how often each feature and episode really occurred
 python show_history.py runs/7 60 90
 python local_disk_faults.py runs 10 120       # `stepmark run` with temporary errors of its one disk; checks itself
 ```
@@ -18,6 +19,7 @@ python local_disk_faults.py runs 10 120       # `stepmark run` with temporary er
 | Variable | Effect |
 |---|---|
 | `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. Only this variable selects `wide19`, `racks18` (both relay the record) and `uneven_racks` (storage nodes without a vote), `fleet12`, `fleet12_no_spare`, `racks10_1_1`, `racks4_2_1`, `racks3_3_2`, `no_spare6`, `no_spare7` and `no_spare_split`, and `resize5`, `resize8` and `resize_split`, which run the resizable job. |
+| `HISTORY_FEATURES` | Names from [Features](#features), separated by spaces. `run_batch.sh` selects them by the seed, apart from `slow_import`. |
 | `HISTORY_OPTIONS` | Further options of `stepmark node`, such as `--prestart`. An earlier release does not get them. |
 | `HISTORY_OLD_CLI` | The `stepmark` of an earlier release, which begins the job and is killed. `run_batch.sh` takes it as `OLD_CLI`. |
 | `HISTORY_S3=1` | Archives to SeaweedFS (`weed` on `PATH`) in the bridge's namespace, through the proxy in `s3_server.py`. |
@@ -52,6 +54,22 @@ python local_disk_faults.py runs 10 120       # `stepmark run` with temporary er
 - `disks.py` counts each manifest's copies once a node has accepted its record, for `manifest_on_minority` and `manifest_in_one_domain`.
 - Checks: `client_reports_loss`, `drained_machine_runs_rank` and `stale_read_in_partition`. The self-test does not plant
   the second. `[compare: NAME]` after a violation names a known bug with that symptom; confirm it with `show_history.py`.
+
+## Features
+
+Every job logs metrics and prints lines, which the readers compare (`feature_checks.py`). One metric is the generation, so a commit that another
+execution of the same steps has replaced is detected too. With a feature that has episodes, each second episode is one of those.
+
+| Name | Job | Episodes |
+|---|---|---|
+| `adoption` | Fixed intervals, and uploads of several seconds | `lose_during_upload`: machines with small parts are lost. Kills, cuts or a stop follow the event `adoption`. |
+| `disk_snapshots` | `--snapshot-buffers 1` | `snapshot_file_damage`: the unlinked files are corrupted or truncated before a recovery. |
+| `prestart` | `--prestart`. The set-up reads a file through the C library. | `tracer_fault`: tracers are killed or paused, and that file changes. |
+| `slow_import` | An import of 3.2 s of CPU time, for idle extra agents | `lose_ranks` |
+| `phases` | Eight phases, of which seven end by step 431. Not with a resizable layout or an earlier release. | |
+| `non_finite` | Rank 0 logs NaN from a random step on. Not with an earlier release. | |
+| `stop_at_step` | | `stop_at_step`: a launch with that option, under faults |
+| `disks` | | `old_disk` requires a backup with all of the image's fragments. `second_host` requires the refusal of a second `--host`. |
 
 ## Limits
 
