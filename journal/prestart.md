@@ -107,3 +107,17 @@ The recipe is at module level because the compiler starts programs, at which a p
 
 - A spare that is downloading a suspected rank's part still waits for the assignment at its first read of the rank.
 - A changed file is found only at the recovery, although the process could have been replaced earlier.
+
+## Standbys without a rank
+
+On 68 machines of 8 GiB, with states of 0.1 to 2.5 GB, 20 agents had no room for a standby, because the benchmark's standby creates its
+state before `worker.steps`. One such agent makes every recovery wait for the whole set-up, so `--prestart` gained nothing there.
+I had assumed that snapshots on the disk would leave the room; a rank of 2.5 GB with a standby needs 3.25 copies.
+
+| Option | Result |
+|---|---|
+| No standby, as before | Each interruption costs the set-up: 3.3 points on the preemptible fleet (projected) |
+| Start one without a rank, and end it if memory gets short | Rejected: memory is sampled once a second, and a cgroup may kill the whole container |
+| **Start one without a rank if what the worker allocated before it read `worker.rank` fits** | The code after that read runs after the failure, as on a spare |
+
+The measurement is of that moment, not of the peak before it, as for the whole worker.

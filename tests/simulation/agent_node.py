@@ -75,7 +75,7 @@ class AgentNode(Node):
             if sender is self.worker:
                 self._handle_worker_message(message)
             elif sender is self.standby and isinstance(message, SetupComplete):
-                policy.observe_setup(message.seconds, policy.standby)
+                policy.observe_setup(message, policy.standby)
             elif sender is self.standby:
                 self.drop_standby(message.reason)
 

@@ -155,7 +155,7 @@ class AgentMachine:
             case ProgressMessage():
                 self._progress_text = message.text
             case SetupComplete():
-                self.prestart.observe_setup(message.seconds, self._worker.early)
+                self.prestart.observe_setup(message, self._worker.early)
             case SetupRejected():
                 self.prestart.record_failure(directive, message.reason)
                 self._worker.killed = True  # So its exit is no failure of the generation.

@@ -14,7 +14,12 @@ from dataclasses import dataclass
 from stepmark.input_versions import LATEST_RULES_VERSION, LATEST_SAMPLER_VERSION
 from stepmark.protocol.agent import AgentDirective, Assignment
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.prestart import Forecast, PrestartReport, select_input_versions
+from stepmark.protocol.prestart import (
+    Forecast,
+    PrestartReport,
+    SetupComplete,
+    select_input_versions,
+)
 
 SLOWDOWN_FACTOR = 3
 """A set-up that shares its core with the steps takes twice as long."""
@@ -62,6 +67,10 @@ class PrestartPolicy:
         """The agent must have no early process beside a generation."""
         self.has_standby_memory = True
         """Another copy of the worker would fit."""
+        self.has_rankless_memory = False
+        """A standby that waits at its first read of the rank would fit."""
+        self.rankless_bytes: int | None = None
+        """The most that a process has allocated until that read."""
         self.standby: EarlyStart | None = None
         self.discards: list[str] = []
         """The reasons that the I/O layer has yet to log."""
@@ -70,12 +79,13 @@ class PrestartPolicy:
         self._error, self._error_generation = "", -1
         self._failed_generations = {"worker": -1, "standby": -1}
 
-    def observe_setup(self, seconds: float, early: EarlyStart | None) -> None:
-        """A process has reported SetupComplete. A standby's time includes its waits for a core."""
+    def observe_setup(self, setup: SetupComplete, early: EarlyStart | None) -> None:
+        """A standby's time includes its waits for a core."""
+        self.rankless_bytes = max(self.rankless_bytes or 0, setup.rankless_bytes)
         if early:
             early.is_waiting = True
         if early is None or early is not self.standby:
-            self._setup_seconds = max(self._setup_seconds, round(seconds, 1))
+            self._setup_seconds = max(self._setup_seconds, round(setup.seconds, 1))
 
     def record_failure(self, directive: AgentDirective, reason: str, role: str = "worker") -> None:
         """A worker that is discarded in a recovery does not keep the next standby from starting."""
@@ -88,9 +98,11 @@ class PrestartPolicy:
         assignment = directive.assignment
         if not (self._config.prestart and assignment) or self.standby:
             return None
-        if not (forecast := self._create_forecast(directive, assignment.rank, "standby")):
+        rank = assignment.rank if self.has_standby_memory else None
+        if not (forecast := self._create_forecast(directive, rank, "standby")):
             return None
-        if self.is_memory_short or not self.has_standby_memory:
+        can_omit_rank = self.has_rankless_memory and self._config.workers > 1
+        if self.is_memory_short or (rank is None and not can_omit_rank):
             self._error, self._error_generation = MEMORY_ERROR, directive.generation
             return None
         self.standby, self._error = EarlyStart(forecast, now), ""

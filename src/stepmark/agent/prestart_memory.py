@@ -26,3 +26,7 @@ class PrestartMemory:
         free_bytes = min(read_available_bytes().values()) - max(0, growth_bytes) - RESERVED_BYTES
         self._policy.is_memory_short = free_bytes < 0
         self._policy.has_standby_memory = free_bytes >= worker_bytes
+        rankless_bytes = self._policy.rankless_bytes
+        self._policy.has_rankless_memory = (
+            rankless_bytes is not None and free_bytes >= rankless_bytes
+        )

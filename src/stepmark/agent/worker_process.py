@@ -22,7 +22,7 @@ from stepmark.protocol.logs import (
     append_entry,
     append_to_log,
 )
-from stepmark.protocol.process import PYTHON_COMMAND, list_children
+from stepmark.protocol.process import PYTHON_COMMAND, list_children, read_private_bytes
 from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import WorkerDirective, WorkerLoaded, WorkerMessage, WorkerSetup
 from stepmark.system_calls import open_pidfd
@@ -107,12 +107,7 @@ class WorkerProcess:
                     os.kill(pid, signal.SIGCONT)
 
     def read_private_bytes(self) -> int:
-        """Return the resident memory, without files and shared buffers."""
-        try:
-            fields = Path(f"/proc/{self.process.pid}/statm").read_bytes().split()
-        except (FileNotFoundError, ProcessLookupError):
-            return 0
-        return (int(fields[1]) - int(fields[2])) * os.sysconf("SC_PAGE_SIZE")
+        return read_private_bytes(self.process.pid)
 
     async def _run_process(
         self,

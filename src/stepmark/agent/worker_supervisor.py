@@ -157,7 +157,7 @@ class WorkerSupervisor:
         elif sender is self.worker:
             self._handle_message(message)
         elif sender is self._standby and isinstance(message, SetupComplete):
-            self._prestart.observe_setup(message.seconds, self._prestart.standby)
+            self._prestart.observe_setup(message, self._prestart.standby)
         elif sender is self._standby and isinstance(message, SetupRejected):
             self._standby_error = message.reason
 

@@ -22,7 +22,7 @@ class Forecast(Struct, frozen=True, array_like=True):
     """All that an early process can know of its assignment."""
 
     rank: int | None
-    """None in a spare, which waits for its assignment when it reads the rank."""
+    """None in a spare, or where memory is short. The process then waits when it reads the rank."""
     world_size: int
     input_versions: dict[str, str] | None
 
@@ -41,6 +41,8 @@ class SetupComplete(Struct, frozen=True, tag=True):
     """The job's function needs its generation. An early process now waits for an assignment."""
 
     seconds: float
+    rankless_bytes: int = 0
+    """What the function had allocated when it first read worker.rank, or else by now."""
 
 
 class SetupRejected(Struct, frozen=True, tag=True):

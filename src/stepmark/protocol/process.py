@@ -86,6 +86,15 @@ def read_stat_fields(pid: int) -> list[bytes]:
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
 
 
+def read_private_bytes(pid: int) -> int:
+    """Return the resident memory, without files and shared buffers."""
+    try:
+        fields = Path(f"/proc/{pid}/statm").read_bytes().split()
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+    return (int(fields[1]) - int(fields[2])) * os.sysconf("SC_PAGE_SIZE")
+
+
 def is_suspended(pid: int) -> bool:
     """Whether a signal has stopped the process."""
     try:

@@ -20,7 +20,7 @@ from stepmark.data.rules import select_rules_version
 from stepmark.errors import Rollback
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.prestart import Forecast, SetupComplete, SetupRejected
-from stepmark.protocol.process import adopt_orphans
+from stepmark.protocol.process import adopt_orphans, read_private_bytes
 from stepmark.protocol.worker import WorkerDirective
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.early_reads import EarlyReads
@@ -64,6 +64,8 @@ class Startup:
         self._lock = threading.RLock()
         self._start_time = time.monotonic()
         self._is_setup_complete = False
+        self._imported_bytes = read_private_bytes(os.getpid())
+        self._rankless_bytes: int | None = None
         self._reads: EarlyReads | None = None
         self._session_callbacks: list[Callable[[Session], object]] = []
 
@@ -85,7 +87,8 @@ class Startup:
         set_index_exchange(lambda: self.get_session().index_exchange)
 
     def get_rank(self) -> int:
-        """In a spare's early process, block until the assignment."""
+        """In an early process without a rank, block until the assignment."""
+        self._measure_rankless_bytes()
         rank = self.forecast.rank
         return self.get_session().assignment.rank if rank is None else rank
 
@@ -138,9 +141,16 @@ class Startup:
         if self.forecast.rank is None:
             defer_programs(self.get_rank)
 
+    def _measure_rankless_bytes(self) -> int:
+        """Only the first call measures. Other reads of the rank make the result an upper bound."""
+        if self._rankless_bytes is None:
+            self._rankless_bytes = max(0, read_private_bytes(os.getpid()) - self._imported_bytes)
+        return self._rankless_bytes
+
     def _complete_setup(self) -> None:
         if self.session:
-            self._link.send(SetupComplete(time.monotonic() - self._start_time))
+            seconds = time.monotonic() - self._start_time
+            self._link.send(SetupComplete(seconds, self._measure_rankless_bytes()))
         else:
             self._wait_for_assignment()
         self._is_setup_complete = True
@@ -151,7 +161,7 @@ class Startup:
             print(f"prestart: ran {seconds:.1f} s ahead, to {_locate_job()}", file=sys.stderr)
         if self._reads:
             self._reads.end_setup()
-        self._link.send(SetupComplete(seconds))
+        self._link.send(SetupComplete(seconds, self._measure_rankless_bytes()))
         directive = self._link.wait_until(lambda directive: directive.assignment)
         if directive.assignment is None:
             os._exit(0)  # The job's exit handlers would see the initial state.

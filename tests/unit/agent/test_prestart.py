@@ -13,12 +13,12 @@ from stepmark.agent.prestart_memory import PrestartMemory
 from stepmark.agent.worker_process import WorkerProcess
 from stepmark.cli.display import format_prestart
 from stepmark.monitoring.report import render_report
-from stepmark.protocol.agent import Assignment
+from stepmark.protocol.agent import AgentDirective, Assignment
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import PrestartStatus
 from stepmark.protocol.events import Event
 from stepmark.protocol.packing import MemoryReport
-from stepmark.protocol.prestart import Forecast
+from stepmark.protocol.prestart import Forecast, SetupComplete
 from stepmark.protocol.timeline_builder import build_timeline
 
 GIGABYTE = 10**9
@@ -55,6 +55,23 @@ def test_peak_of_the_rank_has_precedence_over_the_standby(
     policy = PrestartPolicy(JobConfig())
     PrestartMemory(policy).update_policy(0.0, report, 2 * GIGABYTE, standby * GIGABYTE)
     assert (policy.is_memory_short, policy.has_standby_memory) == expected
+
+
+@pytest.mark.parametrize(
+    ("available", "rankless", "expected"),
+    [(5, 1, [1]), (4, 1, [None]), (4, 2, []), (4, None, []), (2, 0, [])],
+)
+def test_standby_omits_its_rank_if_only_the_code_before_that_read_fits(
+    monkeypatch, available, rankless, expected
+):
+    monkeypatch.setattr(prestart_memory, "read_available_bytes", lambda: {0: available * GIGABYTE})
+    policy = PrestartPolicy(JobConfig(workers=4, prestart=True))
+    if rankless is not None:
+        policy.observe_setup(SetupComplete(60.0, rankless * GIGABYTE), None)
+    report = MemoryReport(2 * GIGABYTE, {}, peak_bytes=4 * GIGABYTE)
+    PrestartMemory(policy).update_policy(0.0, report, 2 * GIGABYTE, 0)
+    forecast = policy.start_standby(0.0, AgentDirective(generation=1, assignment=ASSIGNMENT))
+    assert ([forecast.rank] if forecast else []) == expected
 
 
 def test_prestarted_memory_is_used_but_not_part_of_the_peak(monkeypatch):
