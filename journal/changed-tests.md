@@ -597,3 +597,9 @@ No test file was deleted. Files that only gained tests or follow a renamed inter
 
 Four new tests of the Lightning and Trainer adapters have launches of 24 to 33 s. With four client histories on the same five cores,
 three exceeded the harness's timeout of 90 s while they still made progress. Their launches now have 240 s. No assertion has changed.
+
+## The coverage check of the disk snapshots' random faults
+
+`test_job_keeps_every_promise_under_random_faults_of_memory_and_disks[37000000]` failed once another change had shifted the simulator's draws:
+none of its 8 schedules loaded a snapshot file. No promise was violated. Of that range's first 40 seeds, 6 load one. The test keeps its 8 seeds and its
+assertion, and runs the following seeds until one loads a file.
