@@ -121,3 +121,6 @@ I had assumed that snapshots on the disk would leave the room; a rank of 2.5 GB 
 | **Start one without a rank if what the worker allocated before it read `worker.rank` fits** | The code after that read runs after the failure, as on a spare |
 
 The measurement is of that moment, not of the peak before it, as for the whole worker.
+
+That alone changed nothing on the same 68 machines. The standby was compared with a peak of three buffers although the machine kept one,
+and the discard that precedes the move to the disk used up the generation's only attempt. Both are corrected.

@@ -147,7 +147,8 @@ class AgentNode:
         if not self._config.job.prestart:
             return
         sizes = workers.worker.read_private_bytes(), workers.read_prestarted_bytes()
-        self._prestart_memory.update_policy(time.monotonic(), machine.memory, *sizes)
+        disk_bytes = machine.part_size if machine.buffers.is_bounded else 0
+        self._prestart_memory.update_policy(time.monotonic(), machine.memory, *sizes, disk_bytes)
         workers.prestart_standby(machine.directive, machine.standby_is_ready)
         while machine.prestart.discards:
             workers.worker.log_message(f"prestart: discarded: {machine.prestart.discards.pop(0)}")

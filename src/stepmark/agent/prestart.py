@@ -4,7 +4,8 @@ Invariants:
 - An early process gets an assignment only once it waits for one, and only one that agrees with its
   forecast. So its errors, exits and hangs until then are no failures of the job.
 - Without --prestart, no early process exists while a generation runs.
-- In one generation, at most one standby and one early worker of an agent fail.
+- In one generation, at most one standby and one early worker of an agent fail. One more standby
+  may be discarded for memory, since the snapshots move to the disk only after that.
 
 See journal/prestart.md.
 """
@@ -77,7 +78,7 @@ class PrestartPolicy:
         self._config = config
         self._setup_seconds = 0.0
         self._error, self._error_generation = "", -1
-        self._failed_generations = {"worker": -1, "standby": -1}
+        self._failed_generations = {"worker": -1, "standby": -1, "memory": -1}
 
     def observe_setup(self, setup: SetupComplete, early: EarlyStart | None) -> None:
         """A standby's time includes its waits for a core."""
@@ -110,7 +111,9 @@ class PrestartPolicy:
 
     def drop_standby(self, directive: AgentDirective, reason: str) -> None:
         self.standby = None
-        self.record_failure(directive, reason, "standby")
+        may_retry = self._failed_generations["memory"] != directive.generation
+        role = "memory" if reason == MEMORY_ERROR and may_retry else "standby"
+        self.record_failure(directive, reason, role)
 
     def start_worker(self, now: float, directive: AgentDirective) -> EarlyStart | None:
         """Call it for a worker that has imported the job and has no assignment."""

@@ -13,16 +13,25 @@ class PrestartMemory:
         self._sample_time = -math.inf
 
     def update_policy(
-        self, now: float, report: MemoryReport | None, worker_bytes: int, standby_bytes: int
+        self,
+        now: float,
+        report: MemoryReport | None,
+        worker_bytes: int,
+        standby_bytes: int,
+        disk_part_bytes: int = 0,
     ) -> None:
         """standby_bytes is what the standby's set-up has allocated.
 
         The rank's projected peak has precedence over it, and it may grow as large as the worker.
+        disk_part_bytes is the size of a part if snapshots are on the disk, and otherwise 0.
         """
         if now - self._sample_time < SAMPLE_SECONDS:
             return
         self._sample_time = now
-        growth_bytes = report.peak_bytes - (report.used_bytes - standby_bytes) if report else 0
+        growth_bytes = 0
+        if report:
+            peak_bytes = report.peak_bytes - (report.buffer_count - 1) * disk_part_bytes
+            growth_bytes = peak_bytes - (report.used_bytes - standby_bytes)
         free_bytes = min(read_available_bytes().values()) - max(0, growth_bytes) - RESERVED_BYTES
         self._policy.is_memory_short = free_bytes < 0
         self._policy.has_standby_memory = free_bytes >= worker_bytes

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from stepmark.agent import memory_usage, prestart_memory
 from stepmark.agent.memory_usage import MemoryUsage
-from stepmark.agent.prestart import NEW_JOB_VERSIONS, EarlyStart, PrestartPolicy
+from stepmark.agent.prestart import MEMORY_ERROR, NEW_JOB_VERSIONS, EarlyStart, PrestartPolicy
 from stepmark.agent.prestart_memory import PrestartMemory
 from stepmark.agent.worker_process import WorkerProcess
 from stepmark.cli.display import format_prestart
@@ -72,6 +72,23 @@ def test_standby_omits_its_rank_if_only_the_code_before_that_read_fits(
     PrestartMemory(policy).update_policy(0.0, report, 2 * GIGABYTE, 0)
     forecast = policy.start_standby(0.0, AgentDirective(generation=1, assignment=ASSIGNMENT))
     assert ([forecast.rank] if forecast else []) == expected
+
+
+def test_standby_returns_once_after_the_snapshots_have_moved_to_the_disk(monkeypatch):
+    """The worker and one buffer use 2 GB each, and 3 GB are left."""
+    monkeypatch.setattr(prestart_memory, "read_available_bytes", lambda: {0: 3 * GIGABYTE})
+    policy = PrestartPolicy(JobConfig(workers=4, prestart=True))
+    memory, directive = PrestartMemory(policy), AgentDirective(generation=1, assignment=ASSIGNMENT)
+    report = MemoryReport(4 * GIGABYTE, {}, peak_bytes=8 * GIGABYTE, buffer_count=3)
+    assert policy.start_standby(0.0, directive)
+    memory.update_policy(0.0, report, 2 * GIGABYTE, 0)
+    assert policy.is_memory_short
+    policy.drop_standby(directive, MEMORY_ERROR)
+    assert not policy.start_standby(0.0, directive)
+    memory.update_policy(2.0, report, 2 * GIGABYTE, 0, disk_part_bytes=2 * GIGABYTE)
+    assert policy.start_standby(2.0, directive).rank == ASSIGNMENT.rank
+    policy.drop_standby(directive, MEMORY_ERROR)
+    assert not policy.start_standby(4.0, directive)
 
 
 def test_prestarted_memory_is_used_but_not_part_of_the_peak(monkeypatch):
