@@ -111,7 +111,10 @@ decode them and compare every fragment as the command did. An object takes 18 ms
 
 One **control-plane test** of commit 065ddf9 ran 960 ranks of 1 MB on 121 two-core VMs, with steps that sleep for 2 s. The output was right.
 Five commits took 3.0 to 4.1 s, which includes the step after the snapshot, and the last one 2.1 s without it. `status` took 0.7 s. `verify` took
-17 s for 1,921 objects of 2 GB, far above the projection, and 31 s for 384 objects of 103 GB. That was not profiled.
+17 s for 1,921 objects of 2 GB, far above the projection, and 31 s for 384 objects of 103 GB. Those 1,921 objects were 31 batches,
+so three quarters of the nodes were idle, and each of the others read 64 objects one fragment at a time: about 0.25 s for an object, mostly round trips
+and new connections (inferred, not profiled). The objects are now divided evenly among up to 512 nodes. That projects to 5 s there, and to 10 s instead of 65 s
+for 16,000 objects on 1,000 machines.
 
 ## Limits, and what was rejected
 

@@ -1,5 +1,6 @@
 """Verifies objects, either here or on storage nodes, which divide the reads among them."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,14 +14,16 @@ from stepmark.parts.messages import ObjectHealth, Refusal, RefusedError, VerifyO
 from stepmark.parts.object_check import check_object
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
-from stepmark.quorum.record import StoredObject
+from stepmark.quorum.record import StoredObject, summarize_objects
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import receive_message, send_message
 
 MIN_DELEGATED_OBJECTS = 128
 MAX_BATCH_OBJECTS = 64
 MAX_BATCH_BYTES = 256 << 20
-PARALLEL_BATCHES = 64
+MIN_PARALLEL_BATCHES = 64
+MAX_PARALLEL_BATCHES = 512
+"""Each takes a descriptor of the command, whose limit is often 1,024."""
 MIN_BYTES_PER_SECOND = 10e6
 """A slower node's objects are left to the caller."""
 _DECODER: msgspec.msgpack.Decoder[ObjectHealth | Refusal] = msgspec.msgpack.Decoder(
@@ -67,8 +70,11 @@ def verify_on_nodes(
         return {}
     batch_counts: Counter[int] = Counter()
     futures = []
-    with ThreadPoolExecutor(PARALLEL_BATCHES) as executor:
-        for batch in _divide_objects(objects):
+    # A node reads one fragment at a time, so small objects cost it round trips, not bandwidth.
+    delegate_count = min(len(summarize_objects(objects).node_ids) or 1, MAX_PARALLEL_BATCHES)
+    batch_size = min(MAX_BATCH_OBJECTS, math.ceil(len(objects) / delegate_count))
+    with ThreadPoolExecutor(max(MIN_PARALLEL_BATCHES, delegate_count)) as executor:
+        for batch in _divide_objects(objects, batch_size):
             node_ids = list(dict.fromkeys(node for stored in batch for node in stored.holders))
             if reachable := list(filter(source.is_reachable, node_ids)):
                 delegate = min(reachable, key=batch_counts.__getitem__)
@@ -80,12 +86,12 @@ def verify_on_nodes(
             executor.shutdown(cancel_futures=True)
 
 
-def _divide_objects(objects: Sequence[StoredObject]) -> Iterator[list[StoredObject]]:
+def _divide_objects(objects: Sequence[StoredObject], size: int) -> Iterator[list[StoredObject]]:
     """Neighbouring ranks share their holders, so a batch needs few connections."""
     batch: list[StoredObject] = []
     for stored in objects:
         batch.append(stored)
-        if len(batch) == MAX_BATCH_OBJECTS or sum(o.size for o in batch) >= MAX_BATCH_BYTES:
+        if len(batch) == size or sum(o.size for o in batch) >= MAX_BATCH_BYTES:
             yield batch
             batch = []
     yield batch

@@ -50,6 +50,19 @@ def test_nodes_find_the_same_damage_as_the_command(cluster, monkeypatch):
     assert (results, local_objects) == (expected, {objects[6]})
 
 
+def test_objects_that_fit_one_batch_are_divided_among_all_nodes(cluster, monkeypatch):
+    monkeypatch.setattr(object_health, "MAX_BATCH_OBJECTS", 64)
+    delegates, original = [], object_health._request_results
+    monkeypatch.setattr(
+        object_health, "_request_results", lambda *a: delegates.append(a[1]) or original(*a)
+    )
+    results, local_objects = run_verify(
+        monkeypatch, cluster.create_source(), upload_objects(cluster)
+    )
+    assert ([health.redundancy for health in results], local_objects) == ([2] * 8, set())
+    assert sorted(delegates) == sorted(holder.node_id for holder in cluster.holders)
+
+
 def test_command_reads_the_objects_of_a_node_that_has_failed(cluster, monkeypatch):
     objects, source = upload_objects(cluster), cluster.create_source()
     cluster.servers[2].close()
