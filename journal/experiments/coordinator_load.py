@@ -13,14 +13,17 @@ import functools
 import gc
 import json
 import multiprocessing
+import os
 import random
 import resource
+import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -52,6 +55,8 @@ from stepmark.transport.sockets import create_listener, send_message
 
 CREDENTIALS = Credentials("control-plane test")
 MEASURED_SECONDS = 10.0
+PROFILED_PHASES = ("commit", "idle", "election", "recovery")
+PROFILE_LINE_COUNT = 130
 SPARE_MACHINES = 4
 PART_BYTES = 400_000_000
 compute_file_digest = functools.lru_cache(64)(compute_file_digest)
@@ -280,7 +285,11 @@ async def run_machines(job, process_index):
 def start_coordinator(job, index, listener):
     control, node_end = socket.socketpair()
     command = [sys.executable, "-c", "from stepmark.launch.node_main import main; main()"]
+    if job.profile_path and index == 0:
+        command = [sys.executable, Path(__file__).with_name("leader_profile.py"), job.profile_path]
     process = subprocess.Popen(command, stdin=node_end, pass_fds=[listener.fileno()])
+    leader_core, *other_cores = job.cores
+    os.sched_setaffinity(process.pid, other_cores if index else [leader_core])
     resource.prlimit(process.pid, resource.RLIMIT_DATA, (job.max_bytes, job.max_bytes))
     address = job.addresses[index]
     send_message(control, create_config(job, index, "coordinator", address, listener.fileno()))
@@ -294,7 +303,7 @@ class Measurement:
         self.job, self.processes = job, processes
         self.client = ControlClient(job.addresses, CREDENTIALS)
         self.log = (job.directory / EVENT_LOG_NAME).open()
-        self.events, self.step = [], 0
+        self.events, self.step, self.is_leader_killed = [], 0, False
 
     def read_cpu_seconds(self):
         """Return those of the first leader, of a standby, and of all load processes."""
@@ -319,6 +328,8 @@ class Measurement:
 
     def measure_phase(self, name, run_phase):
         """run_phase may return its duration."""
+        if is_profiled := self.job.profile_path and name in PROFILED_PHASES:
+            self.take_samples()
         before, start_time = self.read_cpu_seconds(), time.monotonic()
         reported_seconds = run_phase()
         seconds = time.monotonic() - start_time
@@ -328,6 +339,23 @@ class Measurement:
             "leader_cores": result["leader"] / seconds,
         } | {f"{role}_cpu": value for role, value in result.items()}
         print(name, json.dumps({key: round(value, 2) for key, value in result.items()}), flush=True)
+        if is_profiled and (samples := self.take_samples()):
+            total_seconds, own_seconds, ticks = samples
+            for now, cpu_time, seconds, counts in ticks:
+                times = f"{now - start_time:.2f} s, CPU {cpu_time - ticks[0][1]:.2f} s"
+                print(f"  tick at {times}: {seconds:.3f} s", counts or "")
+            for function, total in Counter(total_seconds).most_common(PROFILE_LINE_COUNT):
+                print(f"  {total:7.3f} {own_seconds.get(function, 0.0):7.3f} {function}")
+
+    def take_samples(self):
+        """Return the leader's CPU seconds by function, with and without callees."""
+        if self.is_leader_killed:
+            return None
+        self.job.profile_path.write_text("")
+        self.processes[0].send_signal(signal.SIGUSR1)
+        while not (line := self.job.profile_path.read_text()).endswith("\n"):
+            time.sleep(0.005)
+        return json.loads(line)
 
     def run_checkpoint(self):
         start_time = time.time()
@@ -360,6 +388,7 @@ class Measurement:
     def run_takeover(self):
         start_time = time.time()
         self.processes[0].kill()
+        self.is_leader_killed = True
         return self.wait_for_event("generation")["time"] - start_time
 
     def run_phases(self, soak_seconds):
@@ -397,6 +426,7 @@ def main():
     parser.add_argument("--start-seconds", type=float, default=10.0, help="for all machines")
     parser.add_argument("--soak-seconds", type=float, default=0.0)
     parser.add_argument("--max-gigabytes", type=float, default=2.5, help="of each process")
+    parser.add_argument("--profile", action="store_true", help="sample the first leader's stack")
     options = parser.parse_args()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
@@ -414,6 +444,8 @@ def main():
             addresses=tuple(listener.getsockname() for listener in listeners),
             agent_count=options.agents,
             directory=Path(directory),
+            profile_path=Path(directory, "profile") if options.profile else None,
+            cores=sorted(os.sched_getaffinity(0)),
             queues=[multiprocessing.Queue() for _ in range(options.processes)],
             max_bytes=int(options.max_gigabytes * 2**30),
             start_seconds=options.start_seconds,
@@ -424,6 +456,7 @@ def main():
         )
         (job.directory / EVENT_LOG_NAME).touch()
         processes = [start_coordinator(job, *item) for item in enumerate(listeners)]
+        os.sched_setaffinity(0, job.cores[1:])  # The first leader has a core of its own.
         try:
             for index in range(options.processes):
                 load = multiprocessing.get_context("fork").Process(
