@@ -48,6 +48,10 @@ waited with a message that did not name the way out. It now names `--accept-bare
 simulated operator passes it, in about one seed of eight. That is the rule's real cost. With 3
 storage nodes, one lost disk and one restart before the new node is admitted need an operator.
 
+None of those cases is within the reported redundancy. In 300 further seeds of six kinds, 27 needed the operator. Each had lost at least as many
+domains as its voters tolerate, and had restarted another voter before a commit could replace them. In 3 of the 27 a witness was lost too, and the
+others had named none. The simulated operator now fails the run unless more domains are lost or unconfirmed than the redundancy allows.
+
 A lone worker that hangs is replaced only after half an hour, because nobody waits for it. That is
 intended, so the injector hangs a worker only when there are two or more.
 

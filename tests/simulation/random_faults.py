@@ -26,7 +26,12 @@ from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
 from tests.simulation.packing_model import add_random_packing
 from tests.simulation.replacement_faults import ReplacementFaults, draw_replacement_settings
 from tests.simulation.resize_faults import ResizingOperator, draw_resize_settings
-from tests.simulation.tolerance import can_lose_fragments, can_lose_manifests, keeps_quorum
+from tests.simulation.tolerance import (
+    can_lose_fragments,
+    can_lose_manifests,
+    exceeds_voter_redundancy,
+    keeps_quorum,
+)
 
 FAULT_SECONDS = 10.0
 FIRST_TWO_LEVEL_SEED = 1_000_000
@@ -475,6 +480,8 @@ class RandomFaults:
             elif "--accept-bare-majority" in status.message and self._needs_bare_majority():
                 if cluster.loop.now < self._progress_time + OPERATOR_DELAY_SECONDS:
                     continue
+                is_excused = exceeds_voter_redundancy(cluster)
+                require(is_excused, "liveness", f"within the redundancy: {status.message}")
                 cluster.log_event(
                     "operator", "bare_majority", cause=self._describe_missing_evidence()
                 )

@@ -12,6 +12,7 @@ from collections.abc import Collection
 
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.record import FragmentId
+from stepmark.quorum.redundancy import compute_quorum_redundancy
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
 
@@ -79,6 +80,21 @@ def keeps_quorum(cluster: Cluster, lost: Disk | None, has_old_image: bool) -> bo
         if len(remaining.intersection(voters)) < required:
             return False
     return True
+
+
+def exceeds_voter_redundancy(cluster: Cluster) -> bool:
+    """Whether more domains have lost or restarted a member than its electorate tolerates."""
+    nodes = filter(None, (host.find_acceptor() for host in cluster.hosts))
+    confirmed = {node.disk.state.node_id for node in nodes if node.machine.acceptor.confirmed}
+    checker = cluster.checker
+    for record in (r for version, r in checker.synced.items() if version >= checker.newest.version):
+        for electorate in record.list_electorates():
+            members = (*electorate.voters, *electorate.witnesses)
+            domains = {node: record.get_location(node).failure_domain for node in members}
+            affected = {domains[node] for node in members if node not in confirmed}
+            if len(affected) > compute_quorum_redundancy(electorate, domains):
+                return True
+    return False
 
 
 def get_promised_loss_count(machine_count: int) -> int:
