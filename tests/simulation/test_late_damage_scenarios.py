@@ -29,8 +29,8 @@ def run_until_read_back(cluster):
     return results[0]
 
 
-def start_long_held_step():
-    cluster = start_long_job(checkpoint_steps=1000)
+def start_long_held_step(seed=0):
+    cluster = start_long_job(seed=seed, checkpoint_steps=1000)
     cluster.held_step_seconds = 200.0
     for host in cluster.list_hosts("agent"):  # Otherwise their steps may end 20 s apart.
         host.clock_rate = 1.0
@@ -63,6 +63,14 @@ def test_stop_finds_damage_during_a_long_step(damage, delay_seconds):
     getattr(cluster, damage)(disk, fragments)
     cluster.run_for(delay_seconds)
     assert_stop_repeats_its_attempt(cluster)
+
+
+@pytest.mark.parametrize("seed", [5, 6, 9])
+def test_rank_that_ends_a_long_step_first_makes_no_other_a_straggler(seed):
+    cluster, disk, fragments = start_long_held_step(seed)
+    cluster.delete_fragments(disk, fragments)
+    assert_stop_repeats_its_attempt(cluster)
+    assert not cluster.list_events("failure")
 
 
 @pytest.mark.parametrize("keeps_disk", [False, True])

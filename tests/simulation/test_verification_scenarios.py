@@ -91,9 +91,9 @@ def test_hung_step_after_a_held_snapshot_times_out_although_the_drain_is_suspend
     assert list(cluster.checker.start_steps.values()) == [0, step]
 
 
-def start_long_job(step_count=200, **options):
+def start_long_job(step_count=200, seed=0, **options):
     options = {"trial_restore_seconds": 15.0, **options}
-    return Cluster(Settings(step_count=step_count, step_seconds=0.2, options=options))
+    return Cluster(Settings(step_count=step_count, step_seconds=0.2, options=options), seed)
 
 
 def run_until_trial_phase(cluster, phase):

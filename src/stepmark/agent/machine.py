@@ -243,7 +243,7 @@ class AgentMachine:
         return self._steps.times
 
     def handle_tick(self, now: float, progress: Progress) -> list[AgentAction]:
-        if progress.change_count != self._progress.change_count or self.buffers.running_restore:
+        if progress.differs_from(self._progress) or self.buffers.running_restore:
             self._progress_time = now
         if not progress.suspended:
             self._running_time = now

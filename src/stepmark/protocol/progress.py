@@ -64,3 +64,8 @@ class Progress(Struct, frozen=True, array_like=True):
     suspended: bool = False
     """The process is stopped by a signal."""
     totals: StepTotals = StepTotals()
+
+    def differs_from(self, previous: "Progress") -> bool:
+        """Whether the worker has moved. It raises change_count only after the other fields."""
+        before = (previous.change_count, previous.activity, previous.waiting_for)
+        return (self.change_count, self.activity, self.waiting_for) != before
