@@ -123,4 +123,6 @@ I had assumed that snapshots on the disk would leave the room; a rank of 2.5 GB 
 The measurement is of that moment, not of the peak before it, as for the whole worker.
 
 That alone changed nothing on the same 68 machines. The standby was compared with a peak of three buffers although the machine kept one,
-and the discard that precedes the move to the disk used up the generation's only attempt. Both are corrected.
+and the discard that precedes the move to the disk used up the generation's only attempt. With both corrected and one retry, 66 agents had a standby.
+The other two had states of 1.7 GB, where four copies barely fit, and probably used their retry before the snapshots moved. There are now two
+retries, which I have not run on those machines.

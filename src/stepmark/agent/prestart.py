@@ -4,8 +4,8 @@ Invariants:
 - An early process gets an assignment only once it waits for one, and only one that agrees with its
   forecast. So its errors, exits and hangs until then are no failures of the job.
 - Without --prestart, no early process exists while a generation runs.
-- In one generation, at most one standby and one early worker of an agent fail. One more standby
-  may be discarded for memory, since the snapshots move to the disk only after that.
+- In one generation, at most one standby and one early worker of an agent fail. Up to
+  MEMORY_RETRY_COUNT more standbys are discarded for memory.
 
 See journal/prestart.md.
 """
@@ -25,6 +25,8 @@ from stepmark.protocol.prestart import (
 SLOWDOWN_FACTOR = 3
 """A set-up that shares its core with the steps takes twice as long."""
 MARGIN_TIMEOUTS = 2
+MEMORY_RETRY_COUNT = 2
+"""A standby may fit once it omits its rank, or else once the snapshots have moved to the disk."""
 MEMORY_ERROR = "the machine is short of memory"
 NEW_JOB_VERSIONS = {
     "rules_version": str(LATEST_RULES_VERSION),
@@ -78,7 +80,8 @@ class PrestartPolicy:
         self._config = config
         self._setup_seconds = 0.0
         self._error, self._error_generation = "", -1
-        self._failed_generations = {"worker": -1, "standby": -1, "memory": -1}
+        self._failed_generations = {"worker": -1, "standby": -1, "retry": -1}
+        self._retry_count = 0
 
     def observe_setup(self, setup: SetupComplete, early: EarlyStart | None) -> None:
         """A standby's time includes its waits for a core."""
@@ -111,9 +114,11 @@ class PrestartPolicy:
 
     def drop_standby(self, directive: AgentDirective, reason: str) -> None:
         self.standby = None
-        may_retry = self._failed_generations["memory"] != directive.generation
-        role = "memory" if reason == MEMORY_ERROR and may_retry else "standby"
-        self.record_failure(directive, reason, role)
+        if self._failed_generations["retry"] != directive.generation:
+            self._retry_count = 0
+        may_retry = reason == MEMORY_ERROR and self._retry_count < MEMORY_RETRY_COUNT
+        self._retry_count += may_retry
+        self.record_failure(directive, reason, "retry" if may_retry else "standby")
 
     def start_worker(self, now: float, directive: AgentDirective) -> EarlyStart | None:
         """Call it for a worker that has imported the job and has no assignment."""

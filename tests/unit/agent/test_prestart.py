@@ -74,7 +74,7 @@ def test_standby_omits_its_rank_if_only_the_code_before_that_read_fits(
     assert ([forecast.rank] if forecast else []) == expected
 
 
-def test_standby_returns_once_after_the_snapshots_have_moved_to_the_disk(monkeypatch):
+def test_standby_returns_twice_after_the_snapshots_have_moved_to_the_disk(monkeypatch):
     """The worker and one buffer use 2 GB each, and 3 GB are left."""
     monkeypatch.setattr(prestart_memory, "read_available_bytes", lambda: {0: 3 * GIGABYTE})
     policy = PrestartPolicy(JobConfig(workers=4, prestart=True))
@@ -86,8 +86,9 @@ def test_standby_returns_once_after_the_snapshots_have_moved_to_the_disk(monkeyp
     policy.drop_standby(directive, MEMORY_ERROR)
     assert not policy.start_standby(0.0, directive)
     memory.update_policy(2.0, report, 2 * GIGABYTE, 0, disk_part_bytes=2 * GIGABYTE)
-    assert policy.start_standby(2.0, directive).rank == ASSIGNMENT.rank
-    policy.drop_standby(directive, MEMORY_ERROR)
+    for _ in range(2):
+        assert policy.start_standby(2.0, directive).rank == ASSIGNMENT.rank
+        policy.drop_standby(directive, MEMORY_ERROR)
     assert not policy.start_standby(4.0, directive)
 
 
