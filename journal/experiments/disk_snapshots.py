@@ -1,9 +1,10 @@
 """Measures a machine's peak memory, steps, pauses, recoveries and disk writes under a memory limit.
 
-Usage: python journal/experiments/disk_snapshots.py DIRECTORY STATE_MB LIMIT_MB [repair]
+Usage: python journal/experiments/disk_snapshots.py DIRECTORY STATE_MB LIMIT_MB [repair|pack]
 
 Ten `node` commands run on loopback. The first has a storage node and the large
 rank, and the second a rank without state. The other eight only store, on tmpfs.
+With `pack`, the second rank is as large, and moves to the first machine when its own is lost.
 
 The limit is emulated: the first machine's processes read a /proc/meminfo that this script writes
 from their usage, which is their anonymous memory plus the pages of their memory files.
@@ -39,8 +40,8 @@ pathlib.Path.read_text = read_text
 
 
 def train(worker):
-    size = int(worker.args[1]) if os.environ.get("EMULATED_MEMINFO") else 8
-    assert (size > 8) == (worker.rank == 0)
+    size = int(worker.args[1 + worker.rank])
+    assert worker.rank or os.environ["EMULATED_MEMINFO"]
     state = {"values": np.random.default_rng(0).integers(2**63, size=size // 8, dtype=np.uint64)}
     for step in worker.steps(state, range(10**6)):
         total = int(state["values"].sum())
@@ -65,7 +66,7 @@ def read_rows(path):
 
 
 class Fleet:
-    def __init__(self, directory, memory_directory, size, limit, options):
+    def __init__(self, directory, memory_directory, sizes, limit, options):
         self.directory, self.step_log, self.limit = directory, directory / "steps", limit
         self.hosts = [f"127.78.{os.getpid() % 256}.{index + 1}" for index in range(10)]
         self.directories = [(directory if i < 2 else memory_directory) / str(i) for i in range(10)]
@@ -74,7 +75,7 @@ class Fleet:
         (directory / "sitecustomize.py").write_text(MEMINFO_PATCH)
         self.connection = ["--join", self.hosts[2], "--token-file", directory / "token"]
         self.connection.append("--trusted-network")
-        self.options = [*options, *self.connection, "--", self.step_log, str(size)]
+        self.options = [*options, *self.connection, "--", self.step_log, *map(str, sizes)]
         self.launchers, self.peak_bytes, self.is_running = {}, 0, True
         self.write_meminfo(0)
 
@@ -85,7 +86,7 @@ class Fleet:
             environment["PYTHONPATH"] = ":".join(paths)
             environment["EMULATED_MEMINFO"] = str(self.directories[2].parent / "meminfo")
         command = [*COMMAND, "node", f"{__file__}:train", "--workers=2", "--storage-nodes=10"]
-        command += ["--create", "--no-pack-ranks", "--coordinators=1"]
+        command += ["--create", "--coordinators=1"]
         command += [f"--agents={int(index < 2)}", f"--host={host}", f"--bind={host}"]
         command += ["--dir", self.directories[index], *self.options]
         with (self.directory / f"{index}.log").open("a") as log:
@@ -197,18 +198,32 @@ def measure_download_and_repair(fleet):
     return results | {"rewrites": fleet.list_events("rewrite"), "peak": fleet.take_peak_megabytes()}
 
 
+def measure_packing(fleet):
+    fleet.wait_for_events("commit")
+    fleet.wait_for_events("snapshot", 3)
+    results = {"one_rank_peak_mb": fleet.take_peak_megabytes()}
+    results["machine_lost"] = fleet.measure_recovery(lambda: fleet.kill_machine(1))
+    fleet.wait_for_events("commit", 2)
+    status_lines = fleet.call("status").decode().splitlines()
+    results["status"] = [line for line in status_lines if line.startswith(("memory", "packed"))]
+    return results | {"two_ranks_peak_mb": fleet.take_peak_megabytes()}
+
+
 def main():
-    size, limit, is_repair = int(sys.argv[2]) * 10**6, int(sys.argv[3]) * 10**6, sys.argv[4:]
+    size, limit = int(sys.argv[2]) * 10**6, int(sys.argv[3]) * 10**6
+    is_repair, is_packed = "repair" in sys.argv[4:], "pack" in sys.argv[4:]
     interval = 3 + size / 500e6
     options = [f"--checkpoint-seconds={4 * interval}", f"--snapshot-seconds={interval}"]
     options += ["--trial-restore-seconds=2", "--upload-mb-per-second=1000"]
     if is_repair:
         options = ["--checkpoint-steps=1000000", "--no-trial-restore"]
+    options += ["--no-trial-restore"] if is_packed else ["--no-pack-ranks"]
+    sizes = (size, size if is_packed else 8)
     with (
         tempfile.TemporaryDirectory(dir=sys.argv[1]) as directory,
         tempfile.TemporaryDirectory(dir="/dev/shm") as memory_directory,
     ):
-        fleet = Fleet(Path(directory), Path(memory_directory), size, limit, options)
+        fleet = Fleet(Path(directory), Path(memory_directory), sizes, limit, options)
         threading.Thread(target=fleet.sample_memory, daemon=True).start()
         try:
             for index in range(10):
@@ -217,6 +232,8 @@ def main():
                 wait_until(lambda: read_rows(fleet.step_log))
                 fleet.call("checkpoint")
                 results = measure_download_and_repair(fleet)
+            elif is_packed:
+                results = measure_packing(fleet)
             else:
                 results = measure_steps_and_recoveries(fleet, interval)
             totals = list(map(int, fleet.call("output", "--rank=0").split()))
