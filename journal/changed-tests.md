@@ -603,3 +603,10 @@ three exceeded the harness's timeout of 90 s while they still made progress. The
 `test_job_keeps_every_promise_under_random_faults_of_memory_and_disks[37000000]` failed once another change had shifted the simulator's draws:
 none of its 8 schedules loaded a snapshot file. No promise was violated. Of that range's first 40 seeds, 6 load one. The test keeps its 8 seeds and its
 assertion, and runs the following seeds until one loads a file.
+
+## Two failures of the full suite
+
+| Test | Failure | Change |
+|---|---|---|
+| `test_write_during_the_copy_aborts_the_attempt_and_changes_no_result` | Its job waited before its first step until the worker had mapped both buffers. To bound its memory, a worker now maps the second after its first commit. | The job requests that mapping itself. The assertions are unchanged. |
+| `test_only_the_relay_connects_and_the_job_survives_its_pause_and_death` | Its helper read the command line of a launcher's child that had exited. | The helper omits such children, and the test waits for a live relay. |

@@ -1,5 +1,7 @@
 """The relay of a `node` command: its connections, its pause and its death."""
 
+from contextlib import suppress
+
 import psutil
 
 from tests.cluster.acceptance.machines import Machines
@@ -7,9 +9,12 @@ from tests.cluster.harness import wait_until
 
 
 def find_nodes(launcher):
-    """Return a launcher's children by the last part of their names."""
-    children = psutil.Process(launcher.pid).children()
-    return {child.cmdline()[-1].rpartition("/")[2]: child for child in children}
+    """Return a launcher's live children by the last part of their names."""
+    nodes = {}
+    for child in psutil.Process(launcher.pid).children():
+        with suppress(psutil.NoSuchProcess, IndexError):  # It may have exited, or be exiting.
+            nodes[child.cmdline()[-1].rpartition("/")[2]] = child
+    return nodes
 
 
 def list_coordinator_hosts(process):
@@ -47,7 +52,7 @@ def test_only_the_relay_connects_and_the_job_survives_its_pause_and_death(
     # Without a spare, the leader would wait for the agent of a stopped relay indefinitely.
     ranks = machines.wait_for_status(lambda status: status["is_leader"])["nodes"]
     agent = psutil.Process(next(node["pid"] for node in ranks if node["rank"] is not None))
-    find_nodes(agent.parent())["relay"].suspend()
+    wait_until(lambda: find_nodes(agent.parent()).get("relay")).suspend()
     machines.wait_for_status(lambda status: status["waiting_for_ranks"])
     agent.kill()
     machines.wait_for_status(lambda status: status["failure_count"] == 2)

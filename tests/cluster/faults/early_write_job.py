@@ -10,6 +10,7 @@ import numpy as np
 import xxhash
 
 import stepmark
+from stepmark.parts.shared_buffer import prefault_in_background
 from stepmark.worker import background_copy
 from tests.cluster.permits import wait_for_permit
 
@@ -42,7 +43,9 @@ def train(worker):
     batches = worker.steps(state, stepmark.Loader(dataset, 1, seed=0))
     copier = worker._loop._snapshots.copier
     # Only a copy into mapped pages is deferred, and the worker maps them in a background thread.
+    # It maps its second buffer only in a step without an open checkpoint, and this job has none.
     buffers = worker._session.buffers
+    prefault_in_background(buffers, state["weights"].nbytes + (1 << 20))
     while any(buffer.prefaulted_size <= state["weights"].nbytes for buffer in buffers):
         time.sleep(0.01)
     for batch in batches:
