@@ -41,6 +41,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [hedged-restores.md](hedged-restores.md) | Downloads on suspicion, and intervals from the first failure on |
 | [framework-loops.md](framework-loops.md) | `begin_step` and `end_step`, and the adapter for Hugging Face's `Trainer` |
 | [phases.md](phases.md) | Several loops in one job |
+| [preemptible-fleet.md](preemptible-fleet.md) | Where the time goes with states of gigabytes on 68 machines |
 | [prestart.md](prestart.md) | Running the job's set-up before its generation |
 | [local-snapshots.md](local-snapshots.md) | Snapshots in memory between checkpoints |
 | [disk-snapshots.md](disk-snapshots.md) | One snapshot buffer, and the others on the local disk, when memory is short |

@@ -16,3 +16,5 @@ a real network nor a disk and cores for each node. The runs share a limit of 1,0
 |---|---|---|
 | The codes, on 44 machines | 101, of which 22 were idle between two runs | [wide-codes.md](wide-codes.md#on-44-machines) |
 | The loss of 7 of 128 machines, and then 960 ranks on the others | 41 | [packed-ranks.md](packed-ranks.md#measurements), [leader-scaling.md](leader-scaling.md) |
+| Upload windows, on 68 machines, and a first attempt at the preemptible fleet | 72, of which 23 were idle | [short-commits.md](short-commits.md#on-68-machines) |
+| The preemptible fleet's parts, on 68 machines | 65, of which 16 went to an attempt that was ended | [preemptible-fleet.md](preemptible-fleet.md) |

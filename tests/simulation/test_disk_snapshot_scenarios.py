@@ -155,7 +155,7 @@ def run_with_memory_faults(seed):
 @pytest.mark.parametrize("first_seed", FIRST_SEEDS)
 def test_job_keeps_every_promise_under_random_faults_of_memory_and_disks(first_seed):
     counts = sum(map(run_with_memory_faults, range(first_seed, first_seed + 8)), Counter())
-    # Only about one schedule in five loads a file, so further seeds run until one has.
+    # Only about one schedule in six loads a file, so further seeds run until one has.
     for seed in range(first_seed + 8, first_seed + 64):
         if not counts["buffer_loaded"]:
             counts += run_with_memory_faults(seed)
