@@ -575,3 +575,53 @@ The violation of 80,020 did not recur in more than 30 episodes.
 
 The checker detects 28 planted violations. One was at first missed, because it reversed the digests of an export with one rank. With the offset
 of `read_rows` removed from the source, a run reported `restored_state`. These runs had no S3 archive, no DNS name and no `--allow-change workers@STEP`.
+
+### With adoptions, disk snapshots, metrics, phases and backups
+
+| The manual's promise | Check | Occurrences in the last 29 runs |
+|---|---|---|
+| A recovery may finish the interrupted checkpoint, which is then like any other. | Every check of a state or an output | 40 adoptions, of which 28 committed. 27 were followed at once by faults, the leader's death, a stop or the loss of all machines. |
+| One snapshot buffer changes no bit, and a damaged file costs only time. | The same | 442 restored ranks; 8 corrupted or truncated files |
+| Each logged value is committed once, also through rollbacks, resizes and archives. | `metrics_not_once`, `metrics_content` | 389 reads |
+| No committed step is replaced by another execution of it. | `committed_step_replaced`, from the logged generation | The same reads |
+| The last checkpoint before a value that is not finite is kept, and `status` names the step and rank. | `finite_checkpoint_lost`, `non_finite_origin` | 16 runs |
+| `--stop-at-step` commits that step and no later one. | `stop_step_missed`, `stop_step_passed` | 11 launches |
+| `logs` gives each line once, with its rank and generation. | `log_label`, `log_line_repeated` | 79 reads |
+| A job resumes exactly in any phase. | `restored_state` | 243 ranks in a later phase, and 8 at a boundary |
+| A prestarted process that has read a changed file is discarded. | `stale_setup` | 136 prestarted ranks; 25 discards for the file, and 12 for a killed tracer |
+| Idle extra agents change no result. | Every check | 3 runs with a slow import |
+| An old image keeps its contents in a backup, and no other disk makes one. | `backup_incomplete`, `needless_backup` | 5 episodes; 7 backups |
+| A second `--host` on one machine is refused. | `second_host_accepted` | 4 commands |
+
+These runs also had 11 changes of the worker count, 9 drains, 8 rollbacks, 3 imports, and 5 upgrades from 0.4.0 or format 5.
+Two to six ran at once on three or five cores. Steps sleep, so they are control-plane tests.
+
+| Source | Seeds | Requests | Faults | Manifests | Violations |
+|---|---|---|---|---|---|
+| `7ade97f5`, earlier episodes | 100,000 to 100,005 | 585 | 91 | 227 | None |
+| `d0e53c9b` to `575bd2b5` | 100,010 to 100,013; 100,020 to 100,023 | 1,614 | 142 | 580 | 100,012; 1 timeout; 1 wrong check in 3 runs |
+| `36ee4f1f` to `cbdae4f1` | The first four from 100,030, 100,040 and 100,050 | 2,804 | 270 | 658 | 1 timeout; 1 wrong check |
+| `d5d12f42` | 100,060 and 100,061 | 783 | 53 | 116 | 1 timeout |
+| `5cd320fb` | 100,062 to 100,067; 100,069 | 1,760 | 143 | 521 | 100,065 |
+
+No run lost data or gave a wrong state, output or metric. Two showed faults of the system:
+
+- 100,012: a tracer that had got SIGSTOP blocked a recovery for the 100 s until it was continued. Its process waits in a ptrace stop, which does not
+  count as suspended. The agent now continues the tracer at the assignment, and a test failed before that.
+- 100,065: a disk of 0.4.0 was cut off during the first election after the upgrade, made a backup, and called itself an old image.
+  That release stored no process ids, so the disk cannot prove otherwise. It costs only space, and the manual now says so.
+
+The three timeouts came with the schedules' limit of 1 to 1.3 MB/s on uploads, and commits or repairs went on during each:
+
+- 100,011 and 100,051 (`no_progress`): a requested checkpoint waits for the running upload and then its own. Those took over 15 s in the first run, so
+  throttled runs now allow a request 45 s. With eight phases in each snapshot, the second exceeded that too.
+- 100,060 (`no_redundancy`): 380 MB of retained checkpoints were not repaired within 70 s. That check is unchanged.
+
+Two checks contradicted the manual and were corrected: an archive has logs only after `--copy-to`, and `logs` reads no machine with `--no-storage`.
+If all ranks ran on such machines, the command prints nothing and exits 0.
+
+The self-test crashed on a run that lacked an event for one of its violations, and now skips those. It detected all that it planted in four runs, with and without resizes.
+It plants none for `finite_checkpoint_lost`, `stop_step_passed`, `log_line_repeated`, `needless_backup` or `second_host_accepted`.
+
+Not covered: a real shortage of memory, and so standbys without a rank; whether a restore really read a snapshot file or used an idle agent;
+sums that are not finite; the disks of a copy that has run further; an S3 archive.

@@ -610,3 +610,7 @@ assertion, and runs the following seeds until one loads a file.
 |---|---|---|
 | `test_write_during_the_copy_aborts_the_attempt_and_changes_no_result` | Its job waited before its first step until the worker had mapped both buffers. To bound its memory, a worker now maps the second after its first commit. | The job requests that mapping itself. The assertions are unchanged. |
 | `test_only_the_relay_connects_and_the_job_survives_its_pause_and_death` | Its helper read the command line of a launcher's child that had exited. | The helper omits such children, and the test waits for a live relay. |
+
+A model that wrote none of them has read this section, the previous one, and each other change under `tests` from `f6807884` to `55ae1387`. Each is as strict:
+the seeds and assertions remain, and `test_standby_returns_twice_after_the_snapshots_have_moved_to_the_disk` follows an intended change with an exact count.
+The first test of the table no longer shows that a worker maps its second buffer by itself, which affects only the length of a pause.
