@@ -73,6 +73,23 @@ with evenly spaced local snapshots.
 - The minimum interval of 1.5 L costs 0.03 points at C = 0.3 s, and 0.11 at C = 0.1 s with L = 70 s. It stays, because
   its quiet steps are the baseline of every estimate of C.
 
+## When to abandon the commit
+
+The first rule gave the commit as long as the steps that it saves, and at least four failure timeouts (20 s). On
+[68 machines](preemptible-fleet.md), it aborted after 22 s a commit that needed about 25 s, while a set-up of 70 s was running anyway.
+The job then repeated those steps too. Adopted attempts had the same deadline.
+
+| Rule after the first 20 s | Verdict |
+|---|---|
+| Abort once the time spent exceeds the steps | It counts time that no rollback returns, and waits out a hopeless commit if the steps are long. |
+| Abort only without progress | One trickling upload would stop the job without limit. |
+| Estimate the rest from the parts' sizes | Deltas, shared content and the code's width change the bytes by a factor of up to the worker count. |
+| **Agents report the sent fraction of what they have planned. Abort once the rest exceeds the steps plus the remaining set-up.** | Chosen |
+
+The uploads count as three quarters of the commit. So the estimate grows again during the read-back, and a commit that never
+ends is aborted after three times the rollback's cost. Until the slowest rank has sent for one failure timeout, the estimate is the time spent.
+The steps are now valued at the slowest rank's time instead of the median, since all ranks wait for it.
+
 ## Mistakes
 
 - The digests were first computed during the pause, which then took 12 to 17 ms on one machine. In the background

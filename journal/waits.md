@@ -13,8 +13,8 @@ code. T is `--failure-timeout`, 5 s by default. After SIGTERM, a launcher exits 
 | A prestarted process's set-up, once its agent has a rank | Three usual set-ups and 2 T, and then a new process |
 | The agents' imports | `waiting` after 12 T, and the agent's deadline |
 | The next attempt at a failed step | Its delay, shown as `waiting` |
-| The local snapshots of a restarting agent; their commit | 4 T; 4 T or the duration of the steps that they save |
-| An adoption, with its rewrites and its second try | 4 T or the duration of the steps that it saves |
+| The local snapshots of a restarting agent; their commit | 4 T; at least 4 T, and [at most three rollbacks](local-snapshots.md#when-to-abandon-the-commit) |
+| An adoption, with its rewrites and its second try | The same as that commit |
 | A silent agent | T, or the stall timeout if its kernel answers |
 | A rank that does not join | 4 T |
 | A restore | `waiting` while a download fails. After 4 T the rank moves to a spare, if its part is readable. |

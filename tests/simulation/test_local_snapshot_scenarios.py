@@ -5,6 +5,7 @@ import pytest
 from stepmark.coordinator.checkpoint.local_sets import SetPhase
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.control import Command
+from stepmark.protocol.prestart import SetupComplete
 from tests.simulation import job
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import drop_writes_to, find_agent, heal_network
@@ -165,6 +166,41 @@ def test_paused_agent_blocks_the_commit_only_until_its_deadline():
     find_agent(cluster, 1).kill_worker()
     cluster.run_until(lambda: len(cluster.list_events("running")) == 2, 6 * FAILURE_TIMEOUT)
     assert cluster.checker.start_steps[2] == COMMITTED_STEP
+
+
+def start_slow_upload(cluster, agent, timeout_count):
+    """Its duration is timeout_count failure timeouts, and the agent reports its progress."""
+    seconds, upload_part = timeout_count * FAILURE_TIMEOUT, agent.transfers.upload_part
+
+    def upload_slowly(action):
+        agent.transfers.upload_part = upload_part
+        for index in range(1, 101):
+            if "upload" in agent.transfers.cancelled:
+                break
+            yield seconds / 100
+            agent.machine.transferred_bytes += 1
+            agent.machine.upload_fraction = index / 100
+        return (yield from upload_part(action))
+
+    agent.transfers.upload_part = upload_slowly
+
+
+@pytest.mark.parametrize(
+    ("timeout_count", "setup_timeout_count", "is_committed"),
+    [(12, 0, False), (12, 20, True), (40, 20, False)],
+)
+def test_slow_commit_goes_on_while_the_setup_hides_it(
+    timeout_count, setup_timeout_count, is_committed
+):
+    cluster = start_cluster(setup_seconds=setup_timeout_count * FAILURE_TIMEOUT)
+    for agent in cluster.list_nodes("agent"):
+        agent.machine.prestart.observe_setup(SetupComplete(cluster.settings.setup_seconds), None)
+    step = get_set_step(cluster)
+    start_slow_upload(cluster, find_agent(cluster, 2), timeout_count)
+    find_agent(cluster, 1).kill_worker()
+    cluster.run_for(5 * FAILURE_TIMEOUT)
+    assert len(cluster.list_events("abort")) == (not is_committed)
+    assert list_restart_steps(cluster) == [step if is_committed else COMMITTED_STEP]
 
 
 def test_commit_that_timed_out_cannot_complete_after_the_fallback():

@@ -76,6 +76,7 @@ class AgentMachine:
         """Unlike `directive`, which is as it was received, it always has the placements."""
         self.buffers = BufferState(self._index)
         self.transferred_bytes = self.archive_progress = self.rewrite_progress = self.part_size = 0
+        self.upload_fraction = 0.0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
         self.memory: MemoryReport | None = None
@@ -458,5 +459,6 @@ class AgentMachine:
             has_restored=bool(directive.assignment and buffers.restored),
             is_memory_bounded=buffers.is_bounded,
             snapshot_disk_error=self.snapshot_disk_error if buffers.is_bounded else "",
+            upload_fraction=self.upload_fraction if directive.local_snapshot else 0.0,
         )
         return [Publish(report)]

@@ -128,6 +128,7 @@ class AgentNode:
         self._machine.file_list_requests = self._workers.answer_requests(self._machine.directive)
         if upload := self._running.get("upload"):
             self._machine.transferred_bytes = upload.total_bytes
+            self._machine.upload_fraction = upload.get_sent_fraction()
             if progress.activity in ("holding", "throttled") or (permit and permit.hold):
                 upload.bytes_per_second = None  # The ranks wait for its end.
         if self._machine.directive.has_deadline:

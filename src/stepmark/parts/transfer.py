@@ -34,6 +34,11 @@ class Transfer:
     remote_bytes: int = 0
     gated_bytes: int = 0
     """Of total_bytes, those sent while both ends waited."""
+    planned_bytes: int = 0
+    """Of the fragments whose upload has started."""
+
+    def get_sent_fraction(self) -> float:
+        return min(1.0, self.total_bytes / self.planned_bytes) if self.planned_bytes else 0.0
 
     def check_cancelled(self, wait_seconds: float = 0.0) -> None:
         if self.cancelled.wait(wait_seconds):

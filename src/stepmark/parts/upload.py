@@ -131,6 +131,7 @@ class Uploader:
         transfer: Transfer,
     ) -> None:
         is_gated = transfer.gating is not None and code.share_size > ROUND_BYTES
+        transfer.planned_bytes += sum(code.get_fragment_size(stream.number) for stream in streams)
 
         def open_stream(stream: Stream) -> None:
             fragment = FragmentId(stored.key, code.data_count, stream.number)

@@ -12,13 +12,13 @@ Invariants:
 """
 
 import enum
-import statistics
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from stepmark.coordinator.checkpoint.adoption import Adoption
 from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.checkpoint.commit_timeout import MINIMUM_TIMEOUTS, CommitTimeout
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.open_attempt import LocalSet, OpenAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
@@ -26,8 +26,7 @@ from stepmark.coordinator.context import CoordinatorContext
 from stepmark.protocol.agent import AgentReport, LocalSnapshot, Permit
 from stepmark.quorum.record import ControlRecord
 
-DEADLINE_TIMEOUTS = 4
-"""The commit may take this many failure timeouts, or as long as the steps that it saves."""
+AGENT_START_TIMEOUTS = 4
 MAX_ADOPTION_TRIES = 2
 """The second follows the loss of a further machine, or damage that the read-back has found."""
 
@@ -63,6 +62,12 @@ def _has_replay_failure(reports: Collection[AgentReport]) -> bool:
     return any(report.failure and report.failure.cause == "replay" for report in reports)
 
 
+def _get_upload_fraction(report: AgentReport) -> float:
+    if report.upload is None:
+        return 0.0
+    return 1.0 if report.upload.prepared else report.upload_fraction
+
+
 class SetCommit(Committer):
     def __init__(
         self,
@@ -82,7 +87,7 @@ class SetCommit(Committer):
         self._open_attempt = open_attempt if is_adopted else None
         self._adoption_count = 0
         self._reports: list[AgentReport] = []
-        self._start_time = self._deadline = 0.0
+        self._timeout: CommitTimeout | None = None
         self._storage_deadline: float | None = None
 
     def is_complete(self, record: ControlRecord) -> bool:
@@ -112,8 +117,8 @@ class SetCommit(Committer):
             self._abort_attempt(now, str(error))
             return
         self._advance_attempt(now, record, self._reports)
-        if self.attempt and not self._is_prepared() and now > self._deadline:
-            self._abort_attempt(now, f"timeout after {now - self._start_time:.0f} s")
+        if self.attempt and not self._is_prepared() and (reason := self._describe_expiry(now)):
+            self._abort_attempt(now, reason)
 
     def update_record(
         self, now: float, record: ControlRecord, storage: StorageMap
@@ -125,6 +130,19 @@ class SetCommit(Committer):
         self.phase = SetPhase.PROPOSED
         follows_failure = bool(self.attempt or record.launch.running_generation)
         return record, SetResolution(self._name, follows_failure, self._lacks_rank(record))
+
+    def _describe_expiry(self, now: float) -> str:
+        assert self._timeout
+        agents = self._context.registry.agents
+        stored_ranks = self.adoption.stored_ranks if self.adoption else ()
+        reports = {
+            local.rank: agents[key] for key, local in self.snapshots.items() if key in agents
+        }
+        fractions = (_get_upload_fraction(r) for n, r in reports.items() if n not in stored_ranks)
+        is_setup_running = not all(report.prestart.is_ready for report in reports.values())
+        # Without --prestart, a spare starts its set-up only after the commit.
+        is_setup_running &= self._context.config.prestart or not self.adoption
+        return self._timeout.describe_expiry(now, min(fractions, default=1.0), is_setup_running)
 
     def _collect_reports(self, record: ControlRecord, storage: StorageMap) -> None:
         assert self.attempt
@@ -159,8 +177,7 @@ class SetCommit(Committer):
             self.snapshots = complete[-1]
             newest, members = record.get_newest_checkpoint(), list(complete[-1].values())
             step_count = members[0].step - (newest.step if newest else 0)
-            saved_seconds = step_count * statistics.median(local.work_seconds for local in members)
-            self._start_attempt(now, saved_seconds)
+            self._start_attempt(now, step_count * max(local.work_seconds for local in members))
             return
         source = self._open_attempt
         if (complete or source) and not can_store:
@@ -183,10 +200,12 @@ class SetCommit(Committer):
             self.phase = SetPhase.ABANDONED
 
     def _start_attempt(self, now: float, saved_seconds: float) -> CheckpointAttempt:
-        timeout = DEADLINE_TIMEOUTS * self._context.config.failure_timeout
-        if not self._adoption_count:  # A further try keeps the deadline.
-            self._start_time, self._deadline = now, now + max(timeout, saved_seconds)
-        self.phase, self.attempt = SetPhase.UPLOADING, self._create_attempt(timeout)
+        timeout, agents = self._context.config.failure_timeout, self._context.registry.agents
+        if not self._adoption_count:  # A further try keeps the timeout.
+            setup_seconds = max((r.prestart.setup_seconds for r in agents.values()), default=0.0)
+            self._timeout = CommitTimeout(now, timeout, saved_seconds, setup_seconds)
+        self.phase = SetPhase.UPLOADING
+        self.attempt = self._create_attempt(MINIMUM_TIMEOUTS * timeout)
         self.permit = Permit(self.attempt.number, due=True, hold=True)
         return self.attempt
 
@@ -230,7 +249,7 @@ class SetCommit(Committer):
         if registry.exited_agent is None:
             return False
         exit_time, agent = registry.exited_agent
-        if now - exit_time > DEADLINE_TIMEOUTS * context.config.failure_timeout:
+        if now - exit_time > AGENT_START_TIMEOUTS * context.config.failure_timeout:
             return False
         processes = [context.info, *registry.list_processes()]
         return all(info.name != agent.name for info in processes) and any(
@@ -244,15 +263,17 @@ class SetCommit(Committer):
         return not ranks.issuperset(range(record.world_size))
 
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
+        assert self._timeout
         fields = {"on_demand": True} | ({"adopted": True} if self.adoption else {})
-        attempt.log_commit(now, commit_latency_seconds=now - self._start_time, **fields)
+        attempt.log_commit(now, commit_latency_seconds=now - self._timeout.start_time, **fields)
         self.snapshots, self.adoption, self._open_attempt, self._reports = {}, None, None, []
 
     def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
+        may_retry = self._adoption_count < MAX_ADOPTION_TRIES and not self._describe_expiry(now)
         adoption, self.adoption = self.adoption, None
         self.phase, self.snapshots = SetPhase.ABANDONED, {}
         if adoption:
-            if self._adoption_count < MAX_ADOPTION_TRIES and now < self._deadline:
+            if may_retry:
                 self.phase = SetPhase.SEARCHING
             return f"cannot finish the interrupted checkpoint: {reason}"
         return f"cannot commit the local snapshots: {reason}"
