@@ -114,6 +114,14 @@ The sizes of JSONL blocks vary more, so 2^19 of them may take about 1 MB (projec
 A recovery adds none, and `audit` notices a wrong one because the position no longer follows from the step.
 A packed document's step depends on every earlier token of its stream, so only the retained checkpoints bound it.
 
+| 9e9 generated records in 20,000 shards, 512 ranks, batches of 4,096 | Cursor | `--step` | `--id` | `audit` |
+|---|---|---|---|---|
+| `global_batch_size` | 0.2 MB | 1.6 s | 0.2 s | 0.02 s |
+| `batch_size` | 0.2 MB | 3.4 s with 8 threads | 0.1 s | 0.02 s |
+| A mix of 10 datasets | 0.25 MB | 8 to 9 s | 0.2 s | 0.2 s |
+
+These were measured once with `experiments/input_history_times.py` on a busy 32-core machine. They omit the time to read rank 0's part.
+
 ## What failed
 
 Twelve ranks in threads raised `SystemError: AST constructor recursion depth mismatch` in Python 3.11.7, because each window of an array dataset parsed its

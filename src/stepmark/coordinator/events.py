@@ -10,7 +10,7 @@ from stepmark.coordinator.live_timeline import LiveTimeline
 
 @dataclass(frozen=True)
 class LogEvent:
-    """An entry of the event log. docs/monitoring.md lists the names and fields."""
+    """An entry of the event log. docs/status.md lists the names and fields."""
 
     name: str
     fields: dict[str, object]

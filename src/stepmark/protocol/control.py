@@ -149,7 +149,7 @@ class PrestartStatus(Struct, frozen=True):
 
 
 class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
-    """docs/commands.md describes the fields."""
+    """docs/status.md describes the fields."""
 
     state: JobState
     message: str = ""

@@ -1,4 +1,4 @@
-"""An event of the leading coordinator. docs/monitoring.md lists the names and fields."""
+"""An event of the leading coordinator. docs/status.md lists the names and fields."""
 
 from typing import Annotated
 
