@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from stepmark.buffer_pool import BufferPool
 from stepmark.encoding import (
     LONG_DOUBLE_BYTES,
     LONG_DOUBLE_CHARACTERS,
@@ -21,6 +22,7 @@ Array = NDArray[Any]
 BFLOAT16 = "bfloat16"
 _BFLOAT16_INFINITY = 0x7F80
 _BFLOAT16_NAN = 0x7FC0
+_RESULT_POOL = BufferPool()
 
 
 class ArrayType(Struct, frozen=True):
@@ -98,8 +100,8 @@ def allocate_elements(array_type: ArrayType) -> Array:
     """Return uninitialized elements for restore_value. A tensor's have PyTorch's alignment."""
     count, dtype = math.prod(array_type.shape), array_type.get_storage_dtype()
     if array_type.container != "tensor":
-        return np.empty(count, dtype)
-    memory = np.empty(count * dtype.itemsize + TENSOR_ALIGNMENT, np.uint8)
+        return _RESULT_POOL.allocate_bytes(count * dtype.itemsize).view(dtype)
+    memory = _RESULT_POOL.allocate_bytes(count * dtype.itemsize + TENSOR_ALIGNMENT)
     return np.ndarray(count, dtype, memory, -memory.ctypes.data % TENSOR_ALIGNMENT)
 
 

@@ -11,13 +11,13 @@ import numpy as np
 from numpy.lib import format as npy_format
 from numpy.typing import DTypeLike, NDArray
 
+from stepmark.buffer_pool import BufferPool
 from stepmark.data.arguments import check_integer
 from stepmark.data.files.compression import SIGNATURE_BYTES, detect_compression
 from stepmark.data.files.file_reader import FileReader, LoadedBlock
 from stepmark.data.files.scan_stream import ScanStream
 from stepmark.data.files.shard_files import Paths
 from stepmark.data.formats.file_dataset import FileDataset
-from stepmark.data.formats.window_pool import WINDOW_POOL
 from stepmark.data.index.shard_index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
 from stepmark.data.rules import apply_rule
@@ -25,6 +25,7 @@ from stepmark.errors import DataError, UsageError
 
 MAX_RECORD_BYTES = 2**30
 _MAX_NPY_HEADER_BYTES = 16384
+_WINDOW_POOL = BufferPool()
 
 
 class _ArrayDataset(FileDataset[NDArray[Any]]):
@@ -36,13 +37,13 @@ class _ArrayDataset(FileDataset[NDArray[Any]]):
         block = next(blocks)
         descriptor, shape = _parse_record_type(block.shard.record_type)
         dtype = npy_format.descr_to_dtype(descriptor)
-        window = WINDOW_POOL.allocate_array((record_count, *shape), dtype)
-        destination = window.reshape(-1).view(np.uint8).data
+        memory = _WINDOW_POOL.allocate_bytes(record_count * math.prod(shape) * dtype.itemsize)
+        destination = memory.data
         while True:
             destination[: len(block.data)] = block.data
             destination = destination[len(block.data) :]
             if not destination:
-                return window
+                return np.ndarray((record_count, *shape), dtype, memory)
             block = next(blocks)
 
     def take_records(self, window: NDArray[Any], offsets: IntArray) -> NDArray[Any]:
