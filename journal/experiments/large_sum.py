@@ -1,6 +1,6 @@
 """Times one large sum beside Gloo's. Rank 0 prints medians of the ranks' mean times, in ms.
 
-stepmark run large_sum.py:train --workers 8 --dir DIRECTORY --checkpoint-seconds 3600 -- [MB [NAME...]]
+stepmark run large_sum.py:train --workers 8 --dir DIR --checkpoint-seconds 3600 -- [MB [NAME...]]
 """
 
 import tempfile

@@ -44,7 +44,7 @@ def count_halving_rounds(payload_bytes: int, round_count: int) -> int:
     return count
 
 
-def _divide_evenly(length: int, block_count: int) -> list[int]:
+def divide_evenly(length: int, block_count: int) -> list[int]:
     return [length * index // block_count for index in range(block_count + 1)]
 
 
@@ -121,7 +121,7 @@ class Collective:
             self._swap_elements(self._fold_peer, None, result)
             return
         halving_count = count_halving_rounds(source.nbytes, len(self._cube_peers))
-        splits = self._list_splits(_divide_evenly(len(source), 1 << halving_count))
+        splits = self._list_splits(divide_evenly(len(source), 1 << halving_count))
         self._sum_segment(array_type, source, result, splits, scratch)
         self._gather_segments(result, splits)
 
@@ -170,7 +170,7 @@ class Collective:
             self._swap_elements(self._fold_peer, None, incoming)
         gather_rounds = []
         cube_root = root % self._cube_size
-        splits = self._list_splits(_divide_evenly(len(elements), self._cube_size))
+        splits = self._list_splits(divide_evenly(len(elements), self._cube_size))
         for peer_rank, segment, peer_segment in splits:
             distance = self.rank ^ peer_rank
             own_half, peer_half = elements[segment], elements[peer_segment]

@@ -3,7 +3,7 @@
 import contextlib
 import struct
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 
@@ -32,6 +32,19 @@ __all__ = ["ExchangeError", "ExchangeGroup"]
 CONTROL_LIMIT = 1 << 63
 _EMPTY_PAYLOAD = memoryview(b"")
 _GATHER_ENTRY = struct.Struct("<IQ")  # Rank and size of the encoded value that follows.
+
+
+class SumObserver(Protocol):
+    """Gets all elements of one large sum in order, a slice at a time, while they are in the cache.
+
+    It is not called for a sum whose schedule has no such slices.
+    """
+
+    def begin_array(self, array_type: ArrayType) -> None: ...
+
+    def observe_terms(self, elements: Array) -> None: ...
+
+    def observe_sums(self, elements: Array) -> None: ...
 
 
 class ExchangeGroup:
@@ -85,7 +98,9 @@ class ExchangeGroup:
         self._failure = None  # Its traceback holds the caller's frames, and so the user's state.
         self._scratch = ScratchBuffer()
 
-    def all_reduce(self, value: Any, step: int, control: int) -> tuple[Any, int]:
+    def all_reduce(
+        self, value: Any, step: int, control: int, observer: SumObserver | None = None
+    ) -> tuple[Any, int]:
         """Return the sum as a new value of the same kind, with the same bits on every rank.
 
         Python ints are summed exactly. Arrays are summed in their own dtype, so fixed-width
@@ -99,7 +114,7 @@ class ExchangeGroup:
         if type(value) in CONTAINER_TYPES:
             nested_sum = NestedSum(value)
             with self._run_collective("nested all_reduce", step, control) as collective:
-                return nested_sum.compute_sum(collective, self._scratch), collective.control
+                return nested_sum.compute_sum(collective, self._sum_elements), collective.control
 
         array_type, array = view_term(value)
         check_payload_size(array.nbytes)
@@ -111,7 +126,7 @@ class ExchangeGroup:
             "all_reduce", step, control, dtype=array_type.get_dtype_name(), shape=array.shape
         ) as collective:
             result = allocate_elements(array_type)
-            self._sum_elements(collective, array_type, source, result)
+            self._sum_elements(collective, array_type, source, result, observer)
         return restore_value(array_type, result), collective.control
 
     def all_gather(self, value: Any, step: int, control: int) -> tuple[list[Any], int]:
@@ -158,7 +173,12 @@ class ExchangeGroup:
         return collective.control
 
     def _sum_elements(
-        self, collective: Collective, array_type: ArrayType, source: Array, result: Array
+        self,
+        collective: Collective,
+        array_type: ArrayType,
+        source: Array,
+        result: Array,
+        observer: SumObserver | None = None,
     ) -> None:
         collective.sum_elements(array_type, source, result, self._scratch)
 

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.exchange.algorithms import Collective, ScratchBuffer
+from stepmark.exchange.algorithms import Collective
 from stepmark.exchange.arrays import (
     BFLOAT16,
     Array,
@@ -32,6 +32,8 @@ from stepmark.exchange.values import check_nesting_depth, check_payload_size
 CONTAINER_TYPES = dict, OrderedDict, list, tuple
 ROOT_PATH = "value"
 _KEY_TYPES = str, int, bytes, float, bool, type(None)
+SumElements = Callable[[Collective, ArrayType, Array, Array], None]
+"""Writes the sum of the first flat array into the second."""
 
 
 class _Summary(msgspec.Struct, array_like=True):
@@ -90,10 +92,10 @@ class NestedSum:
             sum(array.nbytes for terms in self._arrays.values() for _, array in terms.values())
         )
 
-    def compute_sum(self, collective: Collective, scratch: ScratchBuffer) -> Any:
+    def compute_sum(self, collective: Collective, sum_elements: SumElements) -> Any:
         sums = self._sum_scalars(collective)
         for terms in self._arrays.values():
-            sums |= _sum_arrays(collective, terms, scratch)
+            sums |= _sum_arrays(collective, terms, sum_elements)
         return replace_leaves(self._value, sums.get)
 
     def _add_node(self, path: str, node: Any) -> str:
@@ -128,11 +130,11 @@ class NestedSum:
 
 
 def _sum_arrays(
-    collective: Collective, terms: dict[str, tuple[ArrayType, Array]], scratch: ScratchBuffer
+    collective: Collective, terms: dict[str, tuple[ArrayType, Array]], sum_elements: SumElements
 ) -> dict[str, Any]:
     """Each sum gets its own memory, with the alignment of a separate call's result."""
     packed = np.concatenate([flatten_array(*term) for term in terms.values()])
-    collective.sum_elements(next(iter(terms.values()))[0], packed, packed, scratch)
+    sum_elements(collective, next(iter(terms.values()))[0], packed, packed)
     sums, offset = {}, 0
     for path, (array_type, array) in terms.items():
         elements = allocate_elements(array_type)

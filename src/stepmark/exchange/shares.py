@@ -6,25 +6,28 @@ bits. See journal/sharded-training.md and journal/lazy-collectives.md.
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
 
 from stepmark.encoding import view_bytes
 from stepmark.errors import UsageError
-from stepmark.exchange.algorithms import ROUND_COST_BYTES, Collective
+from stepmark.exchange.algorithms import ROUND_COST_BYTES, Collective, divide_evenly
 from stepmark.exchange.arrays import (
     Array,
     ArrayType,
     add_elements,
     canonicalize_elements,
 )
-from stepmark.exchange.group import ExchangeGroup
+from stepmark.exchange.group import ExchangeGroup, SumObserver
 from stepmark.exchange.link import CollectiveCall, transfer_with_peers
 from stepmark.exchange.topology import list_additions, list_block_owners
 
 # A chunk of this size stays in the cache from its checksum to its addition.
 CHUNK_BYTES = 1 << 20
+# A pass of a direct sum has this many, but from half a chunk to a whole one for each rank.
+SUM_PASS_CHUNKS = 4
 # The limit on one chunk of every share together, which bounds a large group's temporary memory.
 MAX_PASS_BYTES = 64 << 20
 # The largest group that connects every pair of ranks. That is faster for large arrays, and has no
@@ -109,24 +112,42 @@ class ShareGroup(ExchangeGroup):
         return self.world_size == 1 or size_bytes <= ROUND_COST_BYTES
 
     def _sum_elements(
-        self, collective: Collective, array_type: ArrayType, source: Array, result: Array
+        self,
+        collective: Collective,
+        array_type: ArrayType,
+        source: Array,
+        result: Array,
+        observer: SumObserver | None = None,
     ) -> None:
         """Only shares of several chunks repay the connections that a direct sum needs."""
         if source.nbytes > self.world_size * CHUNK_BYTES and self._try_connect_all(collective):
             collective.compare_calls()  # The direct transfers carry no controls.
-            self._sum_directly(collective.call, array_type, source, result)
+            self._sum_directly(collective.call, array_type, source, result, observer)
         else:
             super()._sum_elements(collective, array_type, source, result)
 
     def _sum_directly(
-        self, call: CollectiveCall, array_type: ArrayType, source: Array, result: Array
+        self,
+        call: CollectiveCall,
+        array_type: ArrayType,
+        source: Array,
+        result: Array,
+        observer: SumObserver | None = None,
     ) -> None:
-        sources, results = (
-            _iterate_chunks(np.array_split(array, self.world_size)) for array in (source, result)
-        )
-        for terms, sums in zip(sources, results, strict=True):
+        """Each pass sums the next slice of the array, of which each rank owns one chunk."""
+        if observer:
+            observer.begin_array(array_type)
+        chunk_count = min(max(SUM_PASS_CHUNKS, self.world_size // 2), self.world_size)
+        for slices in _iterate_chunks([source, result], chunk_count * CHUNK_BYTES):
+            bounds = list(pairwise(divide_evenly(len(slices[0]), self.world_size)))
+            terms, sums = ([array[start:stop] for start, stop in bounds] for array in slices)
+            if observer:
+                for chunk in terms:
+                    observer.observe_terms(chunk)
             self._sum_chunks(call, array_type, terms, sums[self.rank])
             self._gather_chunks(call, sums)
+            if observer:
+                observer.observe_sums(slices[1])
 
     def _try_connect_all(self, collective: Collective) -> bool:
         """Connect every pair of ranks on first use, or return False if the group is too large."""

@@ -62,6 +62,11 @@ def encode_value(value: object) -> bytes:
     return b"".join(chunks)
 
 
+def encode_array_header(array_type: ArrayType) -> bytes:
+    """Return what precedes the elements in the encoding of one array."""
+    return _encode_tree(_describe_array(array_type))
+
+
 def decode_value(encoded: memoryview) -> Any:
     """Return a value that shares no memory with encoded."""
     offset = 0
@@ -103,10 +108,10 @@ def decode_value(encoded: memoryview) -> Any:
 
 def _iterate_chunks(value: object) -> Iterator[bytes | memoryview]:
     leaves: list[Leaf] = []
-    tree = msgspec.msgpack.encode(_describe_value(value, leaves, 0))
+    header = _encode_tree(_describe_value(value, leaves, 0))
     leaf_bytes = sum(len(leaf) if isinstance(leaf, bytes) else leaf[1].nbytes for leaf in leaves)
     check_payload_size(leaf_bytes)
-    yield _TREE_LENGTH.pack(len(tree)) + tree
+    yield header
     for leaf in leaves:
         yield leaf if isinstance(leaf, bytes) else view_bytes(flatten_array(*leaf))
 
@@ -138,4 +143,13 @@ def _describe_value(value: Any, leaves: list[Leaf], depth: int) -> Node:
             "bytes, str, None, or plain lists, tuples and dicts of them"
         )
     leaves.append(leaf)
-    return leaf[0].container, (leaf[0].dtype, leaf[0].shape)
+    return _describe_array(leaf[0])
+
+
+def _describe_array(array_type: ArrayType) -> Node:
+    return array_type.container, (array_type.dtype, array_type.shape)
+
+
+def _encode_tree(root: Node) -> bytes:
+    tree = msgspec.msgpack.encode(root)
+    return _TREE_LENGTH.pack(len(tree)) + tree

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from stepmark.data.batch import Batch
-from stepmark.exchange.arrays import BFLOAT16, Array, view_as_array
+from stepmark.exchange.arrays import BFLOAT16, Array, ArrayType, view_as_array
 from stepmark.protocol.non_finite import describe_origin
 from stepmark.quorum.non_finite import SUM_NAME, NonFiniteValue
 
@@ -23,29 +23,41 @@ _CHUNK_WORDS = 1 << 18
 _BFLOAT16_MAX = 3.3895e38
 
 
-def _bound_magnitude(value: object) -> tuple[float, int]:
-    """Return an upper bound of the magnitudes, in units of the dtype's largest, and the size.
+class Magnitudes:
+    """Of the floating-point elements of some values.
 
-    The bound is infinite only if an element is not finite.
+    Attributes:
+        bound: An upper bound, in units of each dtype's largest value. It is infinite only if an
+            element is not finite.
     """
-    if type(value) is float:
-        return abs(value) / sys.float_info.max if math.isfinite(value) else math.inf, 8
-    viewed = None if isinstance(value, int | dict | list | tuple) else view_as_array(value)
-    if viewed is None or not viewed[1].size:
-        return 0.0, 0
-    is_bfloat16, array = viewed[0].dtype == BFLOAT16, viewed[1].ravel("K")
-    if not (is_bfloat16 or array.dtype.kind in "fc"):
-        return 0.0, 0
-    array = array.astype(array.dtype.newbyteorder("="), copy=False).view(array.real.dtype.char)
-    if array.itemsize == 2:
-        bits = np.array([_find_largest_bits(array)], np.uint16)
-        largest = (bits.astype(np.uint32) << 16).view("f4") if is_bfloat16 else bits.view("f2")
-        bound = float(largest[0]) / (_BFLOAT16_MAX if is_bfloat16 else 65504.0)
-    elif math.isfinite(np.vdot(array, array)):  # One pass, at the speed of memory.
-        bound = 0.0
-    else:
-        bound = float(np.maximum(array.max(), -array.min()) / np.finfo(array.dtype).max)
-    return bound if math.isfinite(bound) else math.inf, array.nbytes
+
+    def __init__(self, values: Iterable[object] = ()) -> None:
+        self.bound, self.size_bytes = 0.0, 0
+        for value in values:
+            if type(value) is float:
+                self._add_bound(abs(value) / sys.float_info.max, 8)
+            elif not isinstance(value, int | dict | list | tuple) and (v := view_as_array(value)):
+                self.add_array(*v)
+
+    def add_array(self, array_type: ArrayType, array: Array) -> None:
+        is_bfloat16 = array_type.dtype == BFLOAT16
+        if not array.size or not (is_bfloat16 or array.dtype.kind in "fc"):
+            return
+        array = array.ravel("K")
+        array = array.astype(array.dtype.newbyteorder("="), copy=False).view(array.real.dtype.char)
+        if array.itemsize == 2:
+            bits = np.array([_find_largest_bits(array)], np.uint16)
+            largest = (bits.astype(np.uint32) << 16).view("f4") if is_bfloat16 else bits.view("f2")
+            bound = float(largest[0]) / (_BFLOAT16_MAX if is_bfloat16 else 65504.0)
+        elif math.isfinite(np.vdot(array, array)):  # One pass, at the speed of memory.
+            bound = 0.0
+        else:
+            bound = float(np.maximum(array.max(), -array.min()) / np.finfo(array.dtype).max)
+        self._add_bound(bound, array.nbytes)
+
+    def _add_bound(self, bound: float, size_bytes: int) -> None:
+        self.bound = max(self.bound, bound if math.isfinite(bound) else math.inf)
+        self.size_bytes += size_bytes
 
 
 def _find_largest_bits(array: Array) -> int:
@@ -105,7 +117,7 @@ class FinitenessMonitor:
             elif name in self._lasting:
                 self._step_results.setdefault(name, True)
 
-    def begin_sum(self, inputs: Iterable[object]) -> Callable[[ListValues], None]:
+    def begin_sum(self, inputs: Iterable[object] | Magnitudes) -> Callable[[ListValues], None]:
         """Check this rank's terms, and return the function to call once the results exist.
 
         The results are read only if the terms are large enough to overflow, or during a series.
@@ -114,7 +126,8 @@ class FinitenessMonitor:
             return lambda _: None
         with self._lock:
             order, self._sum_count = 3 * self._sum_count, self._sum_count + 1
-        bound, size = _bound_magnitudes(inputs)
+        terms = inputs if isinstance(inputs, Magnitudes) else Magnitudes(inputs)
+        bound, size = terms.bound, terms.size_bytes
         if bound == math.inf:
             self._add_value(SUM_NAME, order + 1, size)
 
@@ -122,7 +135,7 @@ class FinitenessMonitor:
             may_overflow = 2 * bound * self._world_size >= 1
             if bound == math.inf or not (may_overflow or SUM_NAME in self._lasting):
                 return
-            if _bound_magnitudes(list_results())[0] == math.inf:
+            if Magnitudes(list_results()).bound == math.inf:
                 self._add_value(SUM_NAME, order + 2, size)
             else:
                 with self._lock:
@@ -144,8 +157,3 @@ class FinitenessMonitor:
         if self._warning_count <= MAX_WARNINGS:  # The job may fail before its next commit.
             origin = describe_origin(value).replace(", first on rank", " on rank")
             print(f"warning: {origin}", file=sys.stderr)
-
-
-def _bound_magnitudes(values: Iterable[object]) -> tuple[float, int]:
-    bounds = list(map(_bound_magnitude, values))
-    return max((bound for bound, _ in bounds), default=0.0), sum(size for _, size in bounds)

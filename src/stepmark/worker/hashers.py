@@ -4,7 +4,9 @@ from concurrent.futures import Future
 
 import xxhash
 
-from stepmark.exchange.values import update_digest
+from stepmark.encoding import view_bytes
+from stepmark.exchange.arrays import Array, ArrayType
+from stepmark.exchange.values import encode_array_header, update_digest
 
 
 class StepHashers:
@@ -17,6 +19,20 @@ class StepHashers:
         if self.is_enabled:
             update_digest(self._sent, sent)
             update_digest(self._received, received)
+
+    def add_array_type(self, array_type: ArrayType) -> None:
+        """Once all elements have followed, it equals add_collective of two such arrays."""
+        if self.is_enabled:
+            self._sent.update(header := encode_array_header(array_type))
+            self._received.update(header)
+
+    def add_sent_elements(self, elements: Array) -> None:
+        if self.is_enabled:
+            self._sent.update(view_bytes(elements))
+
+    def add_received_elements(self, elements: Array) -> None:
+        if self.is_enabled:
+            self._received.update(view_bytes(elements))
 
     def add_checksum(self, checksum: Future[int]) -> None:
         """Add the input of a collective whose order does not count. Any thread may call it."""

@@ -27,6 +27,7 @@ from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
 from stepmark.worker.startup import Startup
 from stepmark.worker.step_loop import StepLoop
+from stepmark.worker.sum_checks import SumChecks
 from stepmark.worker.torch_settings import (
     copy_with_strides,
     disable_script_optimizer,
@@ -149,11 +150,13 @@ class Worker:
         scalar. The sum is a new value. Its order of addition depends only on the ranks.
         """
         nodes = list_nodes(value)
+        checks = SumChecks(self._session.hashers, self._session.finiteness)
         total: ValueT = self._run_collective(
-            value, lambda g, step, bits: g.all_reduce(value, step, bits), nodes
+            value,
+            lambda g, step, bits: g.all_reduce(value, step, bits, checks),
+            nodes,
+            checks.finish,
         )
-        check_results = self._session.finiteness.begin_sum(nodes.values())
-        check_results(lambda: list_nodes(total).values())
         return total
 
     def all_gather(self, value: ValueT) -> list[ValueT]:
@@ -279,6 +282,7 @@ class Worker:
         sent: object,
         call: Callable[[ExchangeGroup, int, int], tuple[ValueT, int]],
         nodes: dict[str, Any],
+        check_result: Callable[[object, object], None] | None = None,
     ) -> ValueT:
         """At each path of `nodes`, the result gets the strides of the lowest rank that has any.
 
@@ -290,7 +294,7 @@ class Worker:
         self._check_loop_not_abandoned()
         strides = {path: s for path, node in nodes.items() if (s := get_dense_strides(node))}
         result, control = session.run_collective(call, HAS_STRIDES if strides else 0)
-        session.hashers.add_collective(sent, result)
+        (check_result or session.hashers.add_collective)(sent, result)
         defect = "a collective returns a tensor in C order, whatever the order of its argument"
         if control & HAS_STRIDES and apply_rule(2, defect):
             offers, _ = session.run_collective(lambda g, s, bits: g.all_gather(strides, s, bits))

@@ -3,26 +3,12 @@
 import numpy as np
 
 import stepmark
+from stepmark import buffer_pool
 from stepmark.data import InputContext
-from stepmark.data.formats import window_pool
-from stepmark.data.formats.window_pool import MINIMUM_BYTES, WindowPool
-
-
-def test_only_a_freed_window_of_a_similar_size_is_reused():
-    pool, dtype = WindowPool(), np.dtype(np.uint8)
-    first = pool.allocate_array((2 * MINIMUM_BYTES,), dtype)
-    second = pool.allocate_array((2 * MINIMUM_BYTES,), dtype)
-    assert not np.shares_memory(first, second)
-    buffer = first.base
-    del first
-    third = pool.allocate_array((2 * MINIMUM_BYTES + 1,), dtype)
-    assert third.base is buffer
-    del third
-    assert pool.allocate_array((MINIMUM_BYTES,), dtype).base is not buffer
 
 
 def test_batches_keep_their_records_when_later_windows_reuse_the_memory(tmp_path, monkeypatch):
-    monkeypatch.setattr(window_pool, "MINIMUM_BYTES", 1)
+    monkeypatch.setattr(buffer_pool, "MINIMUM_BYTES", 1)
     records = np.random.default_rng(0).integers(256, size=(2048, 4096), dtype=np.uint8)
     records.tofile(tmp_path / "0.bin")
     dataset = stepmark.BinaryDataset(tmp_path / "0.bin", 4096)

@@ -110,3 +110,20 @@ def test_ranks_that_choose_different_schedules_report_their_calls():
         futures = ranks.connect_all(group_class=ShareGroup).start_all(sum_other_length)
         with pytest.raises(UsageError, match=r"shape=\(1000,\).*shape=\(1,\)"):
             futures[0].result(TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("world_size", [3, 9])
+def test_direct_nested_sum_has_the_bits_of_the_hypercube(world_size):
+    terms = generate_terms(world_size, 2003, "f4")
+
+    def compare_sums(group):
+        term = terms[group.rank]
+        totals, control = group.all_reduce({"a": term[:7], "b": [term[7:]]}, 0, 1 << group.rank)
+        assert group._is_fully_connected and control == 2**world_size - 1
+        return totals["a"].tobytes() + totals["b"][0].tobytes()
+
+    with LocalRanks(world_size) as ranks:
+        results = ranks.connect_all(group_class=ShareGroup).run_all(compare_sums)
+    with LocalRanks(world_size) as ranks:
+        expected = ranks.connect_all().run_all(lambda g: g.all_reduce(terms[g.rank], 0, 0)[0])
+    assert results == [total.tobytes() for total in expected]
