@@ -59,3 +59,10 @@ def test_nodes_and_commands_do_not_import_numpy():
     imports = ", ".join(f"stepmark.{name}" for name in [*modules, "storage.startup"])
     script = f"import sys, {imports}; sys.exit('numpy' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
+def test_commands_that_read_a_job_import_no_launcher():
+    """It and the progress bar add about 100 modules to each start."""
+    modules = {"rich.console", "stepmark.launch.launcher"}
+    script = f"import sys, stepmark.cli.main; print(sorted({modules} & set(sys.modules)))"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "[]\n"

@@ -9,9 +9,6 @@ import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import TextIO, cast
 
-from rich.console import Console
-from rich.progress import BarColumn, Progress, TextColumn
-
 from stepmark.cli.archive_advice import ArchiveAdvice
 from stepmark.cli.streams import (
     UnfailingStream,
@@ -194,6 +191,9 @@ class ProgressDisplay:
     """Progress goes to standard error, and what the job prints to standard output."""
 
     def __init__(self, advice: ArchiveAdvice | None = None) -> None:
+        from rich.console import Console  # Slow to import.
+        from rich.progress import BarColumn, Progress, TextColumn
+
         self._advice = advice
         stream = cast(TextIO, UnfailingStream(sys.stderr))
         console = Console(file=stream, markup=False, highlight=False, emoji=False)

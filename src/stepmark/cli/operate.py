@@ -13,8 +13,6 @@ from typer import Argument, Option
 from stepmark.cli.display import escape_controls, format_status_line
 from stepmark.cli.options import create_positive_option, open_job, use_options
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.launch.launcher import SilentObserver, run_launch
-from stepmark.launch.plan import plan_local_cluster
 from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.drains import find_shortages
@@ -254,6 +252,9 @@ def _edit_record(job: Job, command: Command, timeout: float) -> None:
     if job.local_dir is None or job.is_running():
         apply_command(job)
         return
+    from stepmark.launch.launcher import SilentObserver, run_launch  # Slow to import.
+    from stepmark.launch.plan import plan_local_cluster
+
     with ExitStack() as resources:
         config = JobConfig(storage_nodes=MINIMUM_VOTERS)
         plan = plan_local_cluster(resources, job.local_dir, config, 0, 1)

@@ -24,6 +24,8 @@ from stepmark.transport.tokens import read_secret
 
 DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
+MAX_INTEGER = 2**64 - 1
+"""No message holds a larger one."""
 DEFAULTS = JobConfig()
 AcceptLostOutput = Annotated[
     bool, Option("--accept-lost-output", help="Omit lost output, with a warning for each gap.")
@@ -31,7 +33,7 @@ AcceptLostOutput = Annotated[
 ArchiveUrl = Annotated[str | None, Option(help="Read this archive (a directory or URL) instead.")]
 RunDirectory = Annotated[Path | None, Option("--dir", help="The run directory.")]
 JoinedHosts = Annotated[
-    str | None, Option(help="Coordinator hosts of a job on many machines: HOST[:PORT],...")
+    str | None, Option(help="Any machines of a job on many machines: HOST[:PORT],...")
 ]
 
 
@@ -45,6 +47,9 @@ def use_options(**builders: Callable[..., Any]) -> Callable[[Any], Any]:
 
         @functools.wraps(function)
         def call_function(**values: Any) -> Any:
+            for name, value in values.items():
+                if isinstance(value, int) and value > MAX_INTEGER:
+                    raise UsageError(f"{name}={value} exceeds the largest integer, {MAX_INTEGER}")
             built = {n: builders[n](**{key: values[key] for key in groups[n]}) for n in groups}
             return function(**{name: values[name] for name in own}, **built)
 

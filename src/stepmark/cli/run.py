@@ -32,7 +32,6 @@ from stepmark.cli.options import (
 )
 from stepmark.cli.streams import is_terminating, write_line
 from stepmark.errors import UsageError
-from stepmark.launch.launcher import run_launch
 from stepmark.launch.plan import LaunchPlan, MachineOptions, plan_local_cluster, plan_machine
 from stepmark.parts.archive import read_archive_record
 from stepmark.protocol.config import MAX_COORDINATORS, MINIMUM_VOTERS, JobConfig
@@ -166,7 +165,7 @@ def run_machine(
         Option(
             min=1,
             max=64000,
-            help="The first of 2 + --agents consecutive ports.",
+            help="The first of 2 + 2 * --agents consecutive ports.",
             rich_help_panel=CLUSTER,
         ),
     ] = DEFAULT_PORT,
@@ -219,6 +218,8 @@ def run_machine(
 
 
 def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
+    from stepmark.launch.launcher import run_launch  # Slow to import.
+
     if plan.job.create and plan.job.archive_url and not plan.machine:
         # An empty machine may join a job that exists, and that needs the archive no more.
         read_archive_record(plan.job.archive_url, plan.job.archive_step)
