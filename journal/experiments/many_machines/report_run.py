@@ -1,13 +1,17 @@
 """Prints C, the effective L, each interruption's cost and the lost time of run_stepmark.py's runs.
 
-Usage: python report_run.py GATHERED_DIRECTORY...
+Usage: python report_run.py [--outside-faults] GATHERED_DIRECTORY...
 
 It has the figures of `stepmark bench-report`, also for the jobs of fsdp_job.py. Those have no
 model, so compare their output's digest with that of a run without faults.
+
+With --outside-faults, each loss of a machine that no fault of the script explains is a fault of
+the kind `outside`, such as a partition. It is dated at the machine's last report, which is up to
+one heartbeat too early. The printed --fault options give `stepmark bench-report` the same faults.
 """
 
+import argparse
 import json
-import sys
 from pathlib import Path
 
 import xxhash
@@ -15,8 +19,11 @@ import xxhash
 from stepmark.bench.model import compute_expected_output, describe_difference
 from stepmark.bench.report import summarize_log
 from stepmark.bench.run_log import read_run_log
+from stepmark.bench.timing import Fault
+from stepmark.protocol.timeline import FAILOVER
 
 SECONDS_BETWEEN_FAILURES = 10_800
+MATCH_SECONDS = 3
 
 
 def format_value(value):
@@ -38,8 +45,23 @@ def describe_output(directory, log):
     return f"{digest}, " + (f"NOT THE MODEL'S: {difference}" if difference else "the model's")
 
 
-def print_run(directory):
+def infer_outside_faults(log):
+    faults = []
+    for event in log.select_events("failure"):
+        fault_time = event["time"] - event["detection_seconds"]
+        start_time, known = fault_time - MATCH_SECONDS, [*log.faults, *faults]
+        is_explained = any(start_time <= fault.time <= event["time"] for fault in known)
+        if event["cause"] in ("lost", FAILOVER) and not is_explained:
+            faults.append(Fault("outside", fault_time))
+    return faults
+
+
+def print_run(directory, has_outside_faults=False):
     log = read_run_log(directory)
+    if has_outside_faults:
+        faults = infer_outside_faults(log)
+        print("inferred:", *(f"--fault {fault.kind}:{fault.time:.3f}" for fault in faults))
+        log = read_run_log(directory, faults)
     report = summarize_log(log, SECONDS_BETWEEN_FAILURES)
     print(f"{directory}: {report['label']}; output {describe_output(directory, log)}")
     names = ("workers", "ranks_observed", "generations", "commits", "aborts")
@@ -67,5 +89,9 @@ def print_run(directory):
 
 
 if __name__ == "__main__":
-    for argument in sys.argv[1:]:
-        print_run(Path(argument))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directories", type=Path, nargs="+")
+    parser.add_argument("--outside-faults", action="store_true")
+    arguments = parser.parse_args()
+    for path in arguments.directories:
+        print_run(path, arguments.outside_faults)

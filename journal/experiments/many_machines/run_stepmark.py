@@ -8,8 +8,9 @@ All machines derive one schedule from --seed. A fault names a rank, and the mach
 rank kills its own processes. A fault that is due during a recovery waits for the rank's first step.
 
 lose-machine kills the launcher and its nodes, and destroy-machine also empties their directory.
-silence-machine stops them first, so that the job needs its failure timeout. notice sends SIGTERM,
-and destroys the machine when its launcher exits or after 30 s. Each such machine starts again.
+silence-machine stops them 15 s earlier, which counts as a pause because the kernel still answers.
+For a silent machine, partition it from outside and use report_run.py --outside-faults. notice sends
+SIGTERM, and destroys the machine when its launcher exits or after 30 s. Each machine starts again.
 """
 
 import argparse
