@@ -7,8 +7,8 @@ But in the simulator, a stall of the leader or its network started a download to
 The leader now assumes a stall of its own if most agents are late, or its scan is. It then suspects no further agent for 1.5 heartbeats.
 A false suspicion costs one spare's download while it lasts, and no rollback.
 
-**Not built: a download on a notice.** The committed part is useless then, because the rank resumes from the held snapshot. The spare
-could read that part once it is stored, and hide the rest of the commit. That is projected to save at most one download of 6.5 s in 2 hours, or 0.1%.
+On a notice the committed part is useless, because the rank resumes from the held snapshot. The spare
+[reads that part](notices.md#the-ranks-come-first) once it is stored.
 
 ## Intervals
 

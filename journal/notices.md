@@ -32,3 +32,19 @@ change alone, and large states, were not measured. **Simulated:** 120 random sch
 
 **Limits.** SIGTERM moves nothing once the launchers have begun to exit. A serving machine that exits with data that could not move prints no warning.
 With too few spares, the other machines take [further ranks](packed-ranks.md).
+
+## The ranks come first
+
+**Problem.** On [68 machines](preemptible-fleet.md), a notice stopped the job for a commit of 25 s and a restore of 16 s. Another commit for which the job waited took 17 s,
+and the restore after a lost machine 8 s. The difference is the evacuation. A machine holds a fragment of 40 in 68 objects, and a rewrite reads and stores a whole object. So one notice
+made all agents move more than a checkpoint's bytes at full speed, just while the ranks waited for their own transfers. That raised the
+redundancy of checkpoints that were about to be retired from 7 to 8. I had suspected the download itself.
+
+**Decision.**
+
+- An evacuation is *urgent* if some object would keep less than half of its redundancy, or the job is ending. Then nothing has changed.
+- Otherwise no rewrite starts while the ranks wait for an upload, a read-back or a download, and only agents without a rank get one, if there are any.
+- The spare that is likely to get a draining rank downloads its part as soon as that is stored, as in an adoption. This gains
+  most for a small part, whose upload ends early. The largest part overlaps only the read-back.
+
+**Cost.** With few spares, a drain completes later, and its machine may be reclaimed first. That is a loss which the redundancy covers.

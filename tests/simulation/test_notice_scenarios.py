@@ -125,6 +125,36 @@ def test_newest_checkpoint_moves_first_and_at_full_speed():
     assert newest and set(keys[: len(newest)]) == set(newest)
 
 
+def test_notice_that_endangers_no_object_leaves_the_transfers_to_the_ranks():
+    cluster = start_machines(upload_seconds=0.2)
+    leader, rewriters, held_keys = cluster.find_leader(), set(), []
+
+    def observe_directive(_source, target, message) -> None:
+        if isinstance(message, AgentDirective) and message.rewrite:
+            is_new = message.rewrite != target.machine.directive.rewrite
+            rewriters.add(message.assignment is not None)
+            reports = leader.machine.leader.group.reports if leader.machine.leader.group else []
+            uploads = [report.upload for report in reports if report.upload]
+            if is_new and any(u.snapshot.held and not u.prepared for u in uploads):
+                held_keys.append(message.rewrite.key)
+
+    cluster.network.filters.append(observe_directive)
+    hosts = [find_agent(cluster, 7).host]
+    reclaim_hosts(cluster, hosts)
+    assert (rewriters, held_keys) == ({False}, [])
+    finish_with_new_hosts(cluster, hosts)
+
+
+@pytest.mark.parametrize("has_common_content", [False, True])
+def test_spare_downloads_the_part_before_the_held_checkpoint_commits(has_common_content):
+    cluster = start_machines(has_common_content=has_common_content)
+    hosts = [find_agent(cluster, 7).host]
+    reclaim_hosts(cluster, hosts)
+    names = [e.name for e in cluster.events if e.name == "download" or e.fields.get("held")]
+    assert (names, cluster.list_events("download")) == (["download", "commit"], [{"rank": 7}])
+    finish_with_new_hosts(cluster, hosts)
+
+
 @pytest.mark.parametrize("spread_seconds", [0.0, 0.2])
 def test_sigterm_to_all_machines_stops_the_job_and_moves_nothing(spread_seconds):
     cluster = start_machines(workers=12, segment_bytes=1000)

@@ -58,7 +58,7 @@ class DirectiveInputs:
     has_deadline: bool
     stored_ranks: Set[int] = frozenset()
     """An adoption has their objects, so they get no permit."""
-    adopted_restores: Mapping[int, Restore] | None = None
+    uncommitted_restores: Mapping[int, Restore] | None = None
     """By rank. They replace the parts of the newest checkpoint."""
     bounded_machines: Set[str] = frozenset()
 
@@ -245,8 +245,8 @@ def _add_share_bases(
 
 def _build_restores(inputs: DirectiveInputs) -> dict[int, Restore]:
     """Return the restore of each agent that has one, by its process id."""
-    if (adopted := inputs.adopted_restores) is not None:
-        return {key: adopted[rank] for key, rank in inputs.restores.items() if rank in adopted}
+    if (by_rank := inputs.uncommitted_restores) is not None:
+        return {key: by_rank[rank] for key, rank in inputs.restores.items() if rank in by_rank}
     checkpoint = inputs.record.get_newest_checkpoint()
     if not inputs.restores or checkpoint is None or inputs.record.needs_resharding():
         return {}

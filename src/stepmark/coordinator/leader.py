@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+from functools import partial
 from typing import Literal, NamedTuple
 
 from stepmark.coordinator.appointments import Appointments
@@ -23,6 +24,7 @@ from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.outages import OutageLog
 from stepmark.coordinator.resizing import find_resize_refusal
+from stepmark.coordinator.scheduling.drain_preloads import DrainPreloads
 from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import (
     is_launch_recorded,
@@ -40,7 +42,7 @@ from stepmark.coordinator.writers.launch import LaunchWriter
 from stepmark.coordinator.writers.membership import MembershipWriter
 from stepmark.coordinator.writers.record import RecordWriter
 from stepmark.errors import StepmarkError
-from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.agent import AgentReport, Restore
 from stepmark.protocol.control import Command
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
 from stepmark.quorum.messages import FragmentsConfirmed
@@ -101,6 +103,7 @@ class Leader:
         self._membership = membership
         self._operations = operations
         self._directives = Directives(context)
+        self._drain_preloads = DrainPreloads(context)
         self._storage_view = StorageView(context)
         self._profile_log = ProfileLog(context)
         self._outage_log = OutageLog(context)
@@ -374,9 +377,20 @@ class Leader:
             return False
         return not self.group.is_running if self.group else self.set_commit.attempt is not None
 
+    def _is_waiting_for_transfers(self) -> bool:
+        """Whether the ranks wait for an upload or a download, which rewrites would slow down."""
+        committer, agents = self._get_committer(), self._context.registry.agents.values()
+        if committer.attempt and committer.permit and committer.permit.hold:
+            is_uploading = any(r.upload and not r.upload.prepared for r in agents)
+            return is_uploading or committer.attempt.confirmation is not None
+        return not (self.group and self.group.is_running) and any(r.restoring for r in agents)
+
     def _advance_rewrites(self, now: float) -> None:
+        is_ending = bool(self._must_stop or self._outcome or self.record.outcome)
         is_allowed = not (self._is_restoring() or self._outcome or self.record.outcome)
-        is_allowed |= self.drains.plan.is_pending and not self.record.outcome
+        if self.drains.plan.is_pending and not self.record.outcome:
+            is_urgent = is_ending or self.rewrites.is_urgent
+            is_allowed = is_urgent or not self._is_waiting_for_transfers()
         is_allowed |= self.drains.plan.has_deadline and bool(self.get_outcome())
         spares = self._list_spares() if is_allowed else []
         if is_allowed and self.drains.plan.has_deadline:
@@ -385,6 +399,8 @@ class Leader:
         if self.get_outcome():
             spares += sorted(self._context.registry.repair_agents.keys() - self.draining)
         ranks = self.group.assignments if is_allowed and self.group else {}
+        if is_ending and self.drains.plan.has_deadline:  # A task can slow no further step.
+            spares, ranks = [*spares, *ranks], {}
         self.rewrites.advance_tasks(now, self.record, self.storage, spares, ranks)
 
     def _advance_archive(self, now: float) -> None:
@@ -436,15 +452,21 @@ class Leader:
     def _release_outcome(self) -> Outcome | None:
         return self._outcome and self.evacuation.release_outcome(self._outcome, self.drains.plan)
 
-    def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
-        group = self.group
+    def _list_restores(
+        self, now: float, is_last: bool
+    ) -> tuple[dict[int, int], dict[int, Restore] | None]:
+        """Return the rank that each agent loads, and each rank's part if it is not committed."""
+        group, adoption, drained = self.group, self.set_commit.adoption, self._drain_preloads
+        list_preloads = partial(self.formation.list_preloads, now, self.record, self.draining)
         if group and not (is_last or self.record.outcome):
-            return group.list_restores(now, self._list_spares())
-        is_uploading_set = self.set_commit.attempt and not self.set_commit.adoption
-        if self._outcome or self.record.outcome or is_uploading_set:
-            return {}
-        preloads = self.formation.list_preloads(now, self.record, self.draining)
-        return preloads | (group.list_restores(now, []) if group else {})
+            drained.update_plan(group, set() if self._must_stop else self.draining, list_preloads)
+            if drained.restores:
+                return drained.ranks, drained.restores
+            return group.list_restores(now, self._list_spares()), None
+        if self._outcome or self.record.outcome or (self.set_commit.attempt and not adoption):
+            return {}, None
+        ranks = list_preloads() | (group.list_restores(now, []) if group else {})
+        return ranks, adoption.restores if adoption and not is_last else None
 
     def _send_directives(self, now: float, is_last: bool) -> None:
         """The last ones cancel uploads and start downloads, which need no election."""
@@ -454,11 +476,12 @@ class Leader:
         permit, attempt = committer.permit, committer.attempt
         adoption = None if is_last or self._outcome else self.set_commit.adoption
         rewrites = {process_id: task.rewrite for process_id, task in tasks.items()}
+        restores, uncommitted_restores = self._list_restores(now, is_last)
         inputs = DirectiveInputs(
             self.record,
             self.storage,
             group.assignments if group else {},
-            self._list_restores(now, is_last),
+            restores,
             rewrites | adoption.rewrites if adoption else rewrites,
             None if is_last else permit,
             committed.attempt if committed else 0,
@@ -470,7 +493,7 @@ class Leader:
             {} if is_last else self.archive.get_tasks(),
             self.drains.plan.has_deadline or adoption is not None,
             stored_ranks=adoption.stored_ranks if adoption else frozenset(),
-            adopted_restores=adoption.restores if adoption else None,
+            uncommitted_restores=uncommitted_restores,
             bounded_machines=self.formation.packing.bounded_machines,
         )
         self._directives.send(now, inputs)

@@ -9,17 +9,16 @@ Invariants, beside those of local_sets.py:
 See journal/adopted-attempts.md.
 """
 
-from collections.abc import Callable, Iterable
-from itertools import chain
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt, create_part
+from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.open_attempt import LocalSet, OpenAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
-from stepmark.coordinator.checkpoint.sharing import collect_shares
+from stepmark.coordinator.checkpoint.uncommitted_parts import build_restores, resolve_holders
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.protocol.agent import AgentReport, Holder, PreparedPart, Restore, Rewrite
+from stepmark.protocol.agent import AgentReport, PreparedPart, Restore, Rewrite
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
 
 COMMIT_BYTES_PER_SECOND = 50e6
@@ -124,7 +123,8 @@ class Adoption:
             size = reports[0].transferred_bytes + agents[process_id].rewrite_progress
             reports[0] = replace(reports[0], transferred_bytes=size)
         ordered = [reports[rank] for rank in range(self.source.world_size)]
-        self.restores = self._build_restores(ordered)
+        parts = {rank: self._get_part(rank) for rank in self.lost_ranks}
+        self.restores = build_restores(self._context, ordered, parts)
         return ordered
 
     def _finish_rewrites(self) -> None:
@@ -160,7 +160,7 @@ class Adoption:
         for process_id, stored in zip(agents, pending, strict=False):
             self._attempt_numbers.append(number := self._allocate_attempt())
             key = stored.key._replace(generation=generation, attempt=number)
-            holders = self._resolve_holders([stored])
+            holders = resolve_holders(self._context, [stored])
             rewrite = Rewrite(key, (stored,), (stored.size,), holders, None)
             self.rewrites = self.rewrites | {process_id: rewrite}
 
@@ -192,30 +192,4 @@ class Adoption:
             sent_bytes=0,
             stored_bytes=0,
             gated_bytes=0,
-        )
-
-    def _build_restores(self, reports: list[AgentReport]) -> dict[int, Restore]:
-        """A part with shared content can be read only once every rank has uploaded its share."""
-        prepared = [r.upload.prepared for r in reports if r.upload and r.upload.prepared]
-        shared = collect_shares(prepared) if len(prepared) == len(reports) else ()
-        restores = {}
-        for rank in self.lost_ranks:
-            report = reports[rank]
-            assert report.upload
-            part = create_part(report.upload.snapshot, self._get_part(rank), report.reference)
-            if shared or not part.shared:
-                contents = tuple(shared[reference.content_index] for reference in part.shared)
-                objects = (o for share in chain((part,), *contents) for o in share.list_objects())
-                holders = self._resolve_holders(objects)
-                restores[rank] = Restore(rank, self.source.step, part, holders, contents)
-        return restores
-
-    def _resolve_holders(self, objects: Iterable[StoredObject]) -> tuple[Holder, ...]:
-        """The record need not name the holders of an uncommitted object."""
-        nodes = self._context.registry.storage
-        return tuple(
-            Holder(node, nodes[node].info.name, nodes[node].info.address)
-            if node in nodes
-            else Holder(node, f"node {node:x}", None)
-            for node in dict.fromkeys(node for stored in objects for node in stored.holders)
         )

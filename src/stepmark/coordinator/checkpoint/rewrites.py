@@ -55,6 +55,8 @@ class Rewrites:
         self.import_count = 0
         self.last_error = ""
         """Of the last task, while there is more to do."""
+        self.is_urgent = False
+        """An object would keep less than half of its redundancy without the leaving nodes."""
         self._context = context
         self._generation = generation
         self._allocate_attempt = allocate_attempt
@@ -156,6 +158,9 @@ class Rewrites:
         damaged = list(filter(is_repairable, objects.values()))
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
         self._has_deadline = any(not leaving_nodes.isdisjoint(s.holders) for s in damaged)
+        self.is_urgent = self._has_deadline and (
+            2 * min(map(storage.get_redundancy, damaged)) < storage.tolerance.domain_loss_count
+        )
         if self._has_deadline:
             _sort_by_urgency(damaged, examined, storage)
         self._plans = [((stored,), (stored.size,)) for stored in damaged]
@@ -259,7 +264,7 @@ class Rewrites:
         failure_times = {key: t for key, t in self._agent_failure_times.items() if t > start_time}
         self._agent_failure_times = failure_times
         agents = [key for key in spares if key not in failure_times]
-        if not agents or self.redundancy == 0 or self._has_deadline:
+        if not agents or self.redundancy == 0 or self.is_urgent:
             agents += (key for key in ranks if key not in failure_times)
         return agents or sorted([*spares, *ranks], key=failure_times.__getitem__)
 
