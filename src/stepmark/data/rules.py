@@ -9,6 +9,7 @@ import logging
 import os
 from collections.abc import Mapping
 
+from stepmark.data.versions import read_version
 from stepmark.errors import MismatchError
 from stepmark.input_versions import LATEST_RULES_VERSION
 
@@ -22,13 +23,7 @@ logger = logging.getLogger(__name__)
 
 
 def get_rules_version() -> int:
-    version = os.environ.get(RULES_VERSION_VARIABLE, str(LATEST_RULES_VERSION))
-    if version not in map(str, range(1, LATEST_RULES_VERSION + 1)):
-        raise MismatchError(
-            f"the checkpoint or {RULES_VERSION_VARIABLE} has rules_version {version!r}; this "
-            f"release supports 1 to {LATEST_RULES_VERSION}"
-        )
-    return int(version)
+    return read_version(RULES_VERSION_VARIABLE, "rules_version", LATEST_RULES_VERSION)
 
 
 def apply_rule(first_version: int, defect: str) -> bool:

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Mapping
 
+from stepmark.data.versions import read_version
 from stepmark.errors import MismatchError
 from stepmark.input_versions import LATEST_SAMPLER_VERSION
 
@@ -14,13 +15,7 @@ used_versions: set[int] = set()
 
 
 def get_sampler_version() -> int:
-    version = os.environ.get(SAMPLER_VERSION_VARIABLE, str(LATEST_SAMPLER_VERSION))
-    if version not in map(str, range(1, LATEST_SAMPLER_VERSION + 1)):
-        raise MismatchError(
-            f"the checkpoint or {SAMPLER_VERSION_VARIABLE} has sampler_version {version!r}; this "
-            f"release supports 1 to {LATEST_SAMPLER_VERSION}"
-        )
-    return int(version)
+    return read_version(SAMPLER_VERSION_VARIABLE, "sampler_version", LATEST_SAMPLER_VERSION)
 
 
 def select_sampler_version(saved_fingerprint: Mapping[str, str] | None) -> None:
