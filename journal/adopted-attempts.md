@@ -33,7 +33,7 @@ The rejected options were judged by reasoning, and none was built.
 
 A part of 32+8 can be decoded from its first 32 fragments. That was not built. The senders advance their streams together, or serve
 the one that is furthest behind, and each stream's digest is known only once the whole object has been read. Sending 32 fragments first
-would lower D by a fifth: at most 7 s of 33 s, or 0.06 points of lost time on the brief's fleet (**projected**). It needs 100 MB for the
+would lower D by a fifth: at most 7 s of 33 s, or 0.06 points of lost time for 512 ranks of 400 MB (**projected**). It needs 100 MB for the
 parity of each 400 MB, or a second pass of about 0.15 s of CPU time. If 0.05 s of that reached C = 0.3 s, the gain would be gone.
 
 ## Measured

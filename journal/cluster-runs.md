@@ -11,7 +11,7 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | What are C, to ±0.15 s, and the parts of the preemptible fleet's lost time? | The slowest of many machines sets the step time. | 68 two-core machines | 150 |
 | With uploads whose duration the lost-time model chooses, what does the preemptible fleet lose? What do the PyTorch peer, DDP, FSDP2 and a job on ten machines lose? | As for C. The peer must run on the same machines as Stepmark. | Two groups of 68 two-core machines and one of 10, side by side for 35 minutes | 180 |
 | Does the control plane meet its targets with about 8,000 real ranks? | An emulator shares its cores with the leader, and stores no fragment. | About 1,000 one-core machines, after a rehearsal on a few | 300 |
-| Does the brief's job reach its lost time with default settings? This run has the first claim. | 512 ranks of 400 MB | 537 two-core machines | 420 |
+| Does the main job reach its target of lost time with default settings? This run has the first claim. | 512 ranks of 400 MB | 537 two-core machines | 420 |
 
 | Run | Core-hours | Results |
 |---|---|---|

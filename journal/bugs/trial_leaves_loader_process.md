@@ -1,6 +1,6 @@
 # The trial of a loader's seek could leave a loader process behind
 
-**Found by** the lead developer, a model, as one orphan after a run of the test suite. Its stack showed the trial and an idle loader process.
+**Found by** a model, as one orphan after a run of the test suite. Its stack showed the trial and an idle loader process.
 
 **Cause.** By reading: the trial is killed once it has a result. PyTorch's loader process exits when its parent's id changes, so one that first
 reads that id after the kill waits for ever.
