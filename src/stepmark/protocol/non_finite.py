@@ -21,8 +21,11 @@ def describe_origin(value: NonFiniteValue) -> str:
 def describe_non_finite(value: NonFiniteValue) -> str:
     sentences = [describe_origin(value)]
     if value.has_ended:
-        cause = ", as after a loss scaler's overflow" if value.name == SUM_NAME else ""
-        sentences.append(f"Later values were finite again{cause}")
+        sentences.append(
+            "Later sums were finite again, as after a loss scaler's overflow"
+            if value.name == SUM_NAME
+            else "Its later values were finite again"
+        )
     if value.kept_step is None:
         sentences.append("No checkpoint precedes it")
     else:

@@ -64,6 +64,19 @@ def test_overflows_of_a_loss_scaler_keep_one_checkpoint_and_hide_nothing():
     assert run_job(get_term) == ([("", 15, 0, 10, True), ("", 64, 2, 60, False)], [10, 60, 90, 100])
 
 
+@pytest.mark.parametrize("last_step", [34, 55])
+def test_metric_that_outlasts_the_sum_of_its_step_is_reported(last_step):
+    def get_term(step, rank):
+        return math.nan if 34 <= step <= last_step and rank == 2 else 1.0
+
+    def get_metrics(step, rank):
+        return dict.fromkeys(("loss", "norm"), math.nan if step >= 34 else 1.0)
+
+    entries, steps = run_job(get_term, get_metrics)
+    assert entries == [("", 34, 2, 30, True), ("loss", 34, 0, 30, False)]
+    assert steps == [30, 90, 100]
+
+
 def test_metric_that_is_never_finite_hides_no_sum():
     entries, steps = run_job(get_poisoned_term, lambda step, rank: {"best": math.inf})
     assert entries == [("best", 0, 0, None, False), ("", 34, 2, 30, False)]

@@ -62,6 +62,6 @@ def keep_finite_checkpoints(
 def _is_consequence(value: NonFiniteValue, kept_step: int | None, entry: NonFiniteValue) -> bool:
     """Whether `entry` explains `value`, or is that value itself."""
     if entry.step == value.step:
-        return True
+        return entry.name == value.name or value.has_ended or not entry.has_ended
     is_related = entry.name in (SUM_NAME, value.name) or entry.kept_step == kept_step
     return is_related and entry.step < value.step and not entry.has_ended
