@@ -614,3 +614,12 @@ assertion, and runs the following seeds until one loads a file.
 A model that wrote none of them has read this section, the previous one, and each other change under `tests` from `f6807884` to `55ae1387`. Each is as strict:
 the seeds and assertions remain, and `test_standby_returns_twice_after_the_snapshots_have_moved_to_the_disk` follows an intended change with an exact count.
 The first test of the table no longer shows that a worker maps its second buffer by itself, which affects only the length of a pause.
+
+## Stored runs and known issues for 0.5.0
+
+| Test | Change |
+|---|---|
+| `test_stored_racks_finish_with_their_pin_in_the_files_of_every_node` | It also runs for formats 5 and 6, where it reads the stored pin from the catalog. The case of 0.4.0 has the same assertions. |
+| `test_machine_with_another_version_of_a_library_is_named_at_the_launch` | It has a second case, which is expected to fail. |
+| `tests/known_bugs` | Its expected failures are strict. |
+| `test_noise_interoperation.py` | Its prologue has protocol version 8. |

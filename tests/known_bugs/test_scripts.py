@@ -47,7 +47,7 @@ def run_script(path, log_path):
     return None
 
 
-@pytest.mark.xfail(raises=BugShownError, reason="a known issue")
+@pytest.mark.xfail(strict=True, raises=BugShownError, reason="a known issue")
 @pytest.mark.parametrize("name", NAMES)
 def test_promise_holds(name, tmp_path):
     path, log_path = DIRECTORY / f"{name}.py", tmp_path / "script.log"

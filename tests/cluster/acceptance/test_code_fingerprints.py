@@ -19,6 +19,7 @@ print(json.dumps(Program(sys.argv[1], (), (), "").environment))
 JOB = "import model\n\ndef train(worker):\n    pass\n"
 RELEASED_CODE = {"ml-packages": "train@13da66ce9ecd9d80", "project": "train@624083eba560651c"}
 """What release 0.3.0 computed in the directory `scripts` of write_project's project."""
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 CHILD_JOB = """
 import multiprocessing
 from helper import read_rate
@@ -77,8 +78,14 @@ def test_code_covers_the_installed_package_of_the_target(tmp_path):
     assert load_environment("trainer.train:train", "/usr", directory)["code"] != code
 
 
-def test_machine_with_another_version_of_a_library_is_named_at_the_launch(tmp_path):
+@pytest.mark.parametrize("has_late_import", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+def test_machine_with_another_version_of_a_library_is_named_at_the_launch(
+    tmp_path, has_late_import
+):
     target, environments = write_project(tmp_path), []
+    if has_late_import:
+        job = "def train(worker):\n    import schedule\n"
+        write_files(tmp_path, {"scripts/train.py": job, "scripts/schedule.py": "import model"})
     for version in ("1.0", "1.1"):
         directory = tmp_path / version / "site-packages"
         write_files(directory, {"model.py": "", f"model-{version}.dist-info/RECORD": "model.py,,"})

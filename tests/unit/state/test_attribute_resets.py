@@ -143,3 +143,15 @@ def test_reset_to_the_initial_number_is_named_at_the_resume():
             tracker.size += 1
 
     assert list_lost_names(train) == list_reset_names("size")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_reset_to_the_initial_number_is_named_at_the_snapshot():
+    def train(worker):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.size = 0
+        for _ in steps:
+            tracker.size += 1
+
+    (worker := LocalWorker(2, [9])).run_job(train)
+    assert worker.loop_state.changed_names == list_reset_names("size")

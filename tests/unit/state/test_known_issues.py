@@ -152,3 +152,40 @@ def test_shuffled_loader_that_a_step_creates_continues_its_order():
         return state["orders"]
 
     check_exact_or_refused(run_job)
+
+
+def test_nested_generator_of_a_loader_continues_its_draws():
+    torch = pytest.importorskip("torch")
+
+    class Noise(torch.utils.data.Dataset):
+        def __init__(self):
+            self.generator = torch.Generator().manual_seed(0)
+
+        def __len__(self):
+            return 2
+
+        def __getitem__(self, index):
+            return torch.randint(1000, (), generator=self.generator)
+
+    def run_job(worker):
+        loader = torch.utils.data.DataLoader(torch.utils.data.ConcatDataset([Noise()]), 2)
+        for _ in worker.steps(state := [], process_local=["loader"]):
+            state.append(next(iter(loader)).tolist())
+        return state
+
+    check_exact_or_refused(run_job)
+
+
+def test_local_that_a_later_step_reads_is_kept_or_named():
+    def run_job(worker):
+        for step in worker.steps(state := {}):
+            if step == 1:
+                threshold = 0.5
+            if step == 5:
+                state["result"] = threshold
+        return state
+
+    try:
+        check_exact_or_refused(run_job)
+    except UnboundLocalError as error:
+        raise AssertionError(error) from error

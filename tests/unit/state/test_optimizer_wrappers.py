@@ -3,6 +3,7 @@
 import copy
 import itertools
 from collections import defaultdict
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -379,6 +380,15 @@ def test_step_can_load_a_forwarding_wrapper():
         return train(worker, Wrapper, False, lambda o: o.load_state_dict(o.state_dict()))
 
     check_job(load_wrapper)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_unsaved_alias_of_earlier_groups_is_kept_or_named():
+    def reload_inner(optimizer):
+        optimizer.inner.load_state_dict(optimizer.inner.state_dict())
+
+    with suppress(LostVariablesError):
+        check_job(train, UnsavedAliasWrapper, False, reload_inner)
 
 
 class Float32Momentum(Optimizer):

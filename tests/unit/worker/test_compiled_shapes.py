@@ -1,5 +1,7 @@
 """The kernel that torch.compile runs for an input does not depend on the earlier inputs."""
 
+import sys
+
 import pytest
 
 from stepmark.worker.torch_settings import COMPILED_SHAPES_NAME, require_static_shapes
@@ -61,3 +63,14 @@ def test_stored_job_keeps_its_dynamic_kernels(monkeypatch):
     monkeypatch.setenv("STEPMARK_RULES_VERSION", "2")
     require_static_shapes([])
     assert list_compiled_sizes([3, 5, 7]) == [3, None]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+@pytest.mark.parametrize(("sizes", "is_dynamic"), [([3], True), (range(2, 12), False)])
+def test_shapes_are_checked_if_a_step_first_imports_pytorch(monkeypatch, sizes, is_dynamic):
+    with monkeypatch.context() as patch:
+        patch.delitem(sys.modules, "torch")
+        patch.setenv("TORCH_DYNAMO_AUTOMATIC_DYNAMIC_SHAPES", "")  # The context then restores it.
+        require_static_shapes([])
+    with pytest.raises(Exception, match=r"torch.compile<shapes>|recompile_limit"):
+        list_compiled_sizes(sizes, dynamic=is_dynamic)

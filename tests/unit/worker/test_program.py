@@ -242,6 +242,13 @@ def test_version_of_a_dependency_of_a_library_is_compared(tmp_path, setting):
     assert project.run() == UNCHANGED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_dependency_that_only_a_child_imports_is_compared(tmp_path):
+    Project(tmp_path, "pass").write("job/helper.py", "import cleaning")
+    project = upgrade_dependency_after_a_run(tmp_path, "restore()\nimport_in_child('fork')")
+    assert "dependency is 2.0, expected 1.0" in project.run()
+
+
 def test_error_type_tells_the_leader_that_only_libraries_differ(tmp_path):
     body = "try: restore()\nexcept Exception as error: print(type(error).__name__); sys.exit()\n"
     body += "import cleaning"
