@@ -56,7 +56,7 @@ from stepmark.transport.sockets import create_listener, send_message
 CREDENTIALS = Credentials("control-plane test")
 MEASURED_SECONDS = 10.0
 PROFILED_PHASES = ("commit", "idle", "election", "recovery")
-PROFILE_LINE_COUNT = 130
+PROFILE_LINE_COUNT = 200
 SPARE_MACHINES = 4
 PART_BYTES = 400_000_000
 compute_file_digest = functools.lru_cache(64)(compute_file_digest)

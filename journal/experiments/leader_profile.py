@@ -3,6 +3,7 @@
 Each SIGUSR1 appends the samples since the previous one to the file that sys.argv[1] names.
 """
 
+import gc
 import json
 import signal
 import sys
@@ -12,7 +13,8 @@ from collections import Counter
 from stepmark.coordinator.connections import MachineConnections, SendToRelay
 from stepmark.launch.node_main import main
 
-SAMPLE_SECONDS = 0.002
+SAMPLE_SECONDS = 0.001
+"""Of real time: the timer of CPU time has the resolution of the scheduler's tick."""
 
 
 class Sampler:
@@ -20,11 +22,14 @@ class Sampler:
         self.total_seconds, self.own_seconds = Counter(), Counter()
         self.ticks = []
         self.sample_time = time.thread_time()
-        signal.signal(signal.SIGPROF, self.add_sample)
+        gc.callbacks.append(self.time_collection)
+        signal.signal(signal.SIGALRM, self.add_sample)
         signal.signal(signal.SIGUSR1, self.write_samples)
-        signal.setitimer(signal.ITIMER_PROF, SAMPLE_SECONDS, SAMPLE_SECONDS)
+        signal.setitimer(signal.ITIMER_REAL, SAMPLE_SECONDS, SAMPLE_SECONDS)
 
     def add_sample(self, _, frame):
+        if frame.f_code.co_name in ("add_sample", "time_collection", "write_samples"):
+            return
         seconds, names = time.thread_time() - self.sample_time, {}
         while frame:
             module = frame.f_globals["__name__"].rpartition(".")[2]
@@ -34,9 +39,18 @@ class Sampler:
         self.own_seconds[next(iter(names))] += seconds
         self.sample_time = time.thread_time()
 
+    def time_collection(self, phase, info):
+        if phase == "start":
+            self.collection_time = time.thread_time()
+        else:
+            seconds = time.thread_time() - self.collection_time
+            self.total_seconds[f"gc:generation{info['generation']}"] += seconds
+            self.sample_time += seconds
+
     def write_samples(self, *_):
         with open(sys.argv[1], "a") as file:
-            print(json.dumps([self.total_seconds, self.own_seconds, self.ticks]), file=file)
+            samples = [dict(self.total_seconds), dict(self.own_seconds), self.ticks]
+            print(json.dumps(samples), file=file)
         self.ticks = []
         self.total_seconds, self.own_seconds = Counter(), Counter()
 

@@ -41,6 +41,7 @@ def list_durable_hosts(cluster: Cluster) -> list[Host]:
         agents[report.info.process_id].host
         for report in reports
         if report.upload and report.upload.prepared and report.reference
+        if report.upload.snapshot.attempt == group.checkpoints.attempt.number
         if report.info.process_id in agents
     ]
 

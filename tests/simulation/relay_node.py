@@ -138,6 +138,8 @@ class RelayNode(Process):
 
         return replace(
             message,
-            changes=tuple(c for c in message.changes if is_kept(c.report.info.process_id)),
-            heartbeats=tuple(h for h in message.heartbeats if is_kept(h.process_id)),
+            whole_reports=tuple(
+                whole for whole in message.whole_reports if is_kept(whole.report.info.process_id)
+            ),
+            updates=tuple(update for update in message.updates if is_kept(update.process_id)),
         )

@@ -65,7 +65,8 @@ def test_unchanged_processes_send_only_heartbeats_and_the_leader_has_their_whole
         cluster.run_for(FAILURE_TIMEOUT / 2)
         known = cluster.find_leader().machine.registry.agents[agent.info.process_id]
         assert known == published[known.counter]
-    assert reports and not any(report.changes for _, report in reports)
+    assert reports and not any(report.whole_reports for _, report in reports)
+    assert all(u.changed_fields is None for _, report in reports for u in report.updates)
 
 
 def test_leader_rebuilds_only_reports_that_were_sent_despite_loss_and_reordering(monkeypatch):
@@ -84,8 +85,9 @@ def test_leader_rebuilds_only_reports_that_were_sent_despite_loss_and_reordering
         return len(compared_counters) >= 100
 
     cluster.run_until(compare_reports)
-    omitted = {name for _, r in reports for change in r.changes for name in change.omitted_fields}
-    assert omitted >= {"environment", "upload"}
+    changes = [u.changed_fields for _, r in reports for u in r.updates if u.changed_fields]
+    assert any("upload" in fields for fields in changes)
+    assert any(fields.keys().isdisjoint(("environment", "upload")) for fields in changes)
 
 
 def test_stopped_agent_is_replaced_while_its_machine_goes_on_reporting():

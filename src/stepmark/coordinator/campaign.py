@@ -75,8 +75,7 @@ class Campaign:
         proposer, registry = self._proposer, self._registry
         if proposer.committed is None:
             registry.select_most_common_job()
-        agents = (r for r in registry.agents.values() if r.job_id == registry.job_id)
-        proposer.set_minimum_sequence(max((r.record_sequence for r in agents), default=0))
+        proposer.set_minimum_sequence(registry.agent_index.get_highest_sequence(registry.job_id))
         if known := proposer.known:
             registry.set_known_record(known)
         excluded = self._copied_disks.choose_excluded_nodes(now, registry.list_job_disks())

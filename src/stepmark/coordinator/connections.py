@@ -20,8 +20,7 @@ from stepmark.protocol.relay import (
     MessageToProcess,
     ProcessReport,
     RelayDirective,
-    apply_sample,
-    expand_change,
+    apply_update,
 )
 from stepmark.quorum.proposer import ProposerPhase
 
@@ -77,31 +76,36 @@ class MachineConnections(Generic[KeyT]):
         machine.observe_clock(now)
         is_urgent = is_due = False
         if report.counter > connection.counter:
-            is_due = report.is_muted != connection.is_muted or bool(report.changes and not reports)
+            is_due = report.is_muted != connection.is_muted
+            is_due |= bool(report.whole_reports and not reports)
             is_urgent = self._update_connection(now, key, report)
-        for change in report.changes:
-            process_id = change.report.info.process_id
+        for whole in report.whole_reports:
+            process_id = whole.report.info.process_id
             base = reports.get(process_id)
-            is_outdated = base is not None and base.counter > change.report.counter
-            if is_outdated or process_id not in connection.process_ids:
-                continue
-            if (current := expand_change(change, base)) is None:
+            is_outdated = base is not None and base.counter > whole.report.counter
+            if not is_outdated and process_id in connection.process_ids:
+                reports[process_id], self._routes[process_id] = whole.report, key
+                is_urgent |= self._add_report(now, whole.report, whole.age_seconds)
+        renew_process = machine.registry.renew_process
+        for update in report.updates:
+            process_id = update.process_id
+            base = reports.get(process_id)
+            if base is None or base.counter < update.base_counter:
                 is_due = connection.lacks_base = True
                 continue
-            reports[process_id], self._routes[process_id] = current, key
-            is_urgent |= self._add_report(now, current, change.age_seconds)
-        for heartbeat in report.heartbeats:
-            process_id = heartbeat.process_id
-            base = reports.get(process_id)
-            if base is None or base.counter < heartbeat.base_counter:
+            if base.counter >= update.counter:
+                continue
+            try:
+                reports[process_id] = current = apply_update(base, update)
+            except TypeError:
                 is_due = connection.lacks_base = True
                 continue
-            if base.counter >= heartbeat.counter:
+            if update.changed_fields is not None:
+                self._routes[process_id] = key
+            elif renew_process(now - update.age_seconds, base, current):
                 continue
-            reports[process_id] = current = apply_sample(base, heartbeat.counter, heartbeat.sample)
-            if not machine.registry.renew_agent(now - heartbeat.age_seconds, base, current):
-                self._routes.setdefault(process_id, key)
-                is_urgent |= self._add_report(now, current, heartbeat.age_seconds)
+            self._routes.setdefault(process_id, key)
+            is_urgent |= self._add_report(now, current, update.age_seconds)
         if report.lacks_leader and not self._is_foreign(connection):
             self._stable_time, is_urgent = None, is_urgent or self._is_muted
         if is_due:

@@ -1,17 +1,17 @@
 """Builds each agent's directive, and sends it until the agent reports it."""
 
 import dataclasses
+import math
 from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
-from functools import cache
-from itertools import chain
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.resizing import build_reshardings
+from stepmark.coordinator.restores import Restores
 from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.coordinator.scheduling.spare_listings import SpareListings
 from stepmark.protocol.agent import (
@@ -19,17 +19,16 @@ from stepmark.protocol.agent import (
     AgentReport,
     ArchiveTask,
     Assignment,
-    Holder,
     LocalSnapshot,
     Permit,
+    Placement,
     Restore,
     Rewrite,
     SharingPlan,
 )
-from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.prestart import JobOutlook, select_input_versions
 from stepmark.quorum.file_lists import FileList
-from stepmark.quorum.record import ControlRecord, SharedContent, StoredObject
+from stepmark.quorum.record import ControlRecord, StoredObject
 
 MAX_SEQUENCE_RECEIVERS = 64
 """They hear of every commit. An election needs only the highest sequence of any agent."""
@@ -71,6 +70,11 @@ class _DeltaBases(NamedTuple):
     """By the index of the content, and that of the share."""
 
 
+_Placements = tuple[Placement | None, Placement | None]
+"""A directive's placement and paced_placement."""
+_NO_PLACEMENTS = (None, None)
+
+
 class Directives:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
@@ -78,6 +82,10 @@ class Directives:
         self._sequence = 0
         self._bases = _DeltaBases({}, {})
         self._base_inputs: tuple[object, ...] = ()
+        self._restores = Restores()
+        self._rank_placements: dict[int, _Placements] = {}
+        """By process id, for the storage and the assignments of _inputs."""
+        self._membership_revision = -1
         self._listings = SpareListings(context)
         self._requested_lists: list[tuple[int, str]] = []
         """The process id and the key of each request for the sizes of a file list."""
@@ -89,9 +97,10 @@ class Directives:
 
     def send(self, now: float, inputs: DirectiveInputs) -> None:
         context, agents = self._context, self._list_agents(inputs.record)
-        requests = [
-            (key, r.file_list_requests) for key, r in agents.items() if r.file_list_requests
-        ]
+        index = context.registry.agent_index
+        reports = index.list_exceptional_reports()
+        requests = [(r.info.process_id, r.file_list_requests) for r in reports]
+        requests = [(key, each) for key, each in requests if each]
         previous = self._requested_lists
         self._requested_lists = [
             (key, r.key) for key, each in requests for r in each if r.needs_sizes
@@ -102,116 +111,157 @@ class Directives:
         is_changed = common != self._inputs or self._requested_lists != previous
         if requests or self._listings.is_probing:
             is_changed |= self._listings.advance_probe(now, inputs.assignments)
-        if is_changed or agents.keys() != self._directives.keys():
+        if index.membership_revision != self._membership_revision or inputs.record.outcome:
+            self._membership_revision = index.membership_revision
+            is_changed |= agents.keys() != self._directives.keys()
+        if is_changed:
             self._directives = self._build_directives(inputs, agents)
         elif inputs != old:
             self._directives |= self._build_directives(inputs, sorted(agents.keys() & task_agents))
         retry_seconds = 2 * context.config.heartbeat_seconds
-        timeout = context.config.failure_timeout
-        for process_id, send_time in list(self._send_times.items()):
+        stopped = set(context.registry.list_silent_processes(now - context.config.failure_timeout))
+        due = [key for key, time in self._send_times.items() if now - time >= retry_seconds]
+        for process_id in due:
             report, directive = agents.get(process_id), self._directives.get(process_id)
-            if report is None or directive is None or _is_reported(directive, report):
+            if report is None or directive is None:
                 del self._send_times[process_id]
-            elif now - send_time < retry_seconds:
                 continue
+            is_current = report.generation == directive.generation
+            sequence = report.directive_sequence if is_current else 0
+            if sequence >= directive.sequence or report.generation > directive.generation:
+                del self._send_times[process_id]
             # A stopped agent's kernel acknowledges nothing once its buffer is full.
-            elif context.registry.get_silence_seconds(now, process_id) <= timeout:
-                context.send(process_id, self._omit_known_placements(directive, report))
+            elif process_id not in stopped:
+                if directive.placement and sequence >= self._placement_sequences[process_id]:
+                    directive = _omit_placements(directive)
+                context.send(process_id, directive)
                 self._send_times[process_id] = now
 
-    def _omit_known_placements(
-        self, directive: AgentDirective, report: AgentReport
-    ) -> AgentDirective:
-        """They are most of a directive's bytes. An agent never returns to an older directive."""
-        first = (directive.generation, self._placement_sequences[report.info.process_id])
-        if directive.placement is None or (report.generation, report.directive_sequence) < first:
-            return directive
-        return replace(directive, placement=None, paced_placement=None, keeps_placements=True)
-
-    def _list_agents(self, record: ControlRecord) -> dict[int, AgentReport]:
+    def _list_agents(self, record: ControlRecord) -> Mapping[int, AgentReport]:
         registry = self._context.registry
-        return registry.agents | registry.repair_agents if record.outcome else registry.agents
+        return {**registry.agents, **registry.repair_agents} if record.outcome else registry.agents
 
     def _build_directives(
         self, inputs: DirectiveInputs, process_ids: Collection[int]
     ) -> dict[int, AgentDirective]:
         """Those that have changed get a new sequence, and are due."""
-        self._inputs = inputs
+        old, self._inputs, record = self._inputs or inputs, inputs, inputs.record
         self._sequence += 1
-        checkpoint = inputs.record.get_newest_checkpoint()
-        buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
-        base_inputs = (inputs.record.list_base_checkpoints(), checkpoint, inputs.storage)
+        if old.storage is not inputs.storage or old.assignments is not inputs.assignments:
+            self._rank_placements = {}
+        base_inputs = (record.list_base_checkpoints(), record.checkpoints[-1:], inputs.storage)
         if base_inputs != self._base_inputs and not inputs.is_last:
             self._base_inputs = base_inputs
-            self._bases = _choose_delta_bases(inputs.record, inputs.storage)
-        restores = _build_restores(inputs)
+            self._bases = _choose_delta_bases(record, inputs.storage)
+        restores = self._restores.build_restores(
+            record, inputs.storage, inputs.restores, inputs.uncommitted_restores
+        )
         plans = _add_share_bases(inputs.sharing_plans, self._bases)
-        is_resharding = bool(inputs.restores) and inputs.record.needs_resharding()
-        reshardings = build_reshardings(inputs.record, inputs.storage) if is_resharding else []
-        requirements = get_requirements(self._context, inputs.record)
-        file_lists = inputs.record.launch.file_lists if requirements else {}
-        digests = {key: file_list.omit_sizes() for key, file_list in file_lists.items()}
-        requested: dict[int, dict[str, FileList]] = {}
-        for process_id, key in self._requested_lists:
-            if key in file_lists:
-                requested.setdefault(process_id, dict(digests))[key] = file_lists[key]
-        directives, agents = {}, self._list_agents(inputs.record)
-        outlook = _build_outlook(inputs.record, agents.values())
-        stride = -(-len(process_ids) // MAX_SEQUENCE_RECEIVERS)
+        is_resharding = bool(inputs.restores) and record.needs_resharding()
+        reshardings = build_reshardings(record, inputs.storage) if is_resharding else []
+        agents = self._list_agents(record)
+        rank_template, spare_template = self._build_templates(inputs, agents.values())
+        requested = self._list_requested_file_lists(record, rank_template)
+        directives, stride = {}, -(-len(process_ids) // MAX_SEQUENCE_RECEIVERS)
         for index, process_id in enumerate(process_ids):
-            report = agents[process_id]
+            assignment, report = inputs.assignments.get(process_id), agents[process_id]
+            placements = None if inputs.is_last else self._rank_placements.get(process_id)
+            if placements is None:
+                placements = _choose_placements(inputs, process_id, report.info.machine)
+                if assignment and not inputs.is_last:
+                    self._rank_placements[process_id] = placements
             built = _build_directive(
+                rank_template if assignment else spare_template,
                 inputs,
                 process_id,
-                report.info.machine,
-                buffer_size,
+                assignment,
+                placements,
                 self._bases.by_rank,
                 plans,
                 restores.get(process_id),
-                requirements,
-                requested.get(process_id, digests),
-                outlook,
             )
-            if built.assignment and reshardings and process_id in inputs.restores:
-                built = replace(built, resharding=reshardings[built.assignment.rank])
-            if built.assignment and self._listings.results:
-                built = replace(built, spare_totals=self._listings.results)
+            if inputs.bounded_machines and report.info.machine in inputs.bounded_machines:
+                built = replace(built, bounds_memory=True)
+            if process_id in requested:
+                built = replace(built, file_lists=requested[process_id])
+            if assignment and reshardings and process_id in inputs.restores:
+                built = replace(built, resharding=reshardings[assignment.rank])
             if self._listings.is_probing:
                 probes = self._listings.select_probes(report.info.machine)
                 built = replace(built, listing_probes=probes)
-            directives[process_id] = self._assign_sequence(process_id, built, index % stride == 0)
+            self._assign_sequence(process_id, built, index % stride == 0)
+            directives[process_id] = built
         return directives
+
+    def _build_templates(
+        self, inputs: DirectiveInputs, reports: Iterable[AgentReport]
+    ) -> tuple[AgentDirective, AgentDirective]:
+        """Return the fields that all ranks have in common, and those of all other agents."""
+        record, first = inputs.record, next(iter(inputs.assignments.values()), None)
+        requirements = get_requirements(self._context, record)
+        file_lists = record.launch.file_lists if requirements else {}
+        common = AgentDirective(
+            generation=record.version.generation,
+            record_sequence=record.version.sequence,
+            job_id=record.job_id,
+            committed_attempt=inputs.committed_attempt,
+            is_last=inputs.is_last,
+            has_deadline=inputs.has_deadline,
+            requirements=requirements,
+            file_lists={key: file_list.omit_sizes() for key, file_list in file_lists.items()},
+            outlook=_build_outlook(record, reports),
+            launch_generation=record.launch.first_generation if first else 0,
+        )
+        if first is None:
+            return common, common
+        checkpoint = record.get_newest_checkpoint()
+        rank_template = replace(
+            common,
+            local_attempt=inputs.local_attempt,
+            next_permit=inputs.next_permit,
+            is_resize_pending=first.world_size != record.get_worker_count(),
+            spare_totals=self._listings.results,
+        )
+        buffer_size = checkpoint.max_part_size if checkpoint else 0
+        return rank_template, replace(common, spare_buffer_size=buffer_size)
+
+    def _list_requested_file_lists(
+        self, record: ControlRecord, template: AgentDirective
+    ) -> dict[int, dict[str, FileList]]:
+        """Return the file_lists of each agent that has requested sizes."""
+        requested: dict[int, dict[str, FileList]] = {}
+        for process_id, key in self._requested_lists:
+            if key in template.file_lists:
+                file_lists = requested.setdefault(process_id, dict(template.file_lists))
+                file_lists[key] = record.launch.file_lists[key]
+        return requested
 
     def _assign_sequence(
         self, process_id: int, built: AgentDirective, needs_record_sequence: bool
-    ) -> AgentDirective:
-        """The result shares its objects with built, so the next comparison is one of identities."""
-        old = self._directives.get(process_id)
-        if old is None or _get_placements(built) != _get_placements(old):
-            self._placement_sequences[process_id] = self._sequence
+    ) -> None:
+        """built is changed in place, because a copy would take a third of a directive's time."""
+        old, record_sequence = self._directives.get(process_id), built.record_sequence
+        if old and (built.placement, built.paced_placement) == (old.placement, old.paced_placement):
+            force_setattr(built, "sequence", old.sequence)
+            if not needs_record_sequence:
+                force_setattr(built, "record_sequence", old.record_sequence)
+            if built == old:
+                return
+            force_setattr(built, "record_sequence", record_sequence)
         else:
-            record_sequence = (built if needs_record_sequence else old).record_sequence
-            kept = replace(built, sequence=old.sequence, record_sequence=record_sequence)
-            if kept == replace(
-                old, placement=built.placement, paced_placement=built.paced_placement
-            ):
-                return kept
-        self._send_times[process_id] = float("-inf")
-        return replace(built, sequence=self._sequence)
+            self._placement_sequences[process_id] = self._sequence
+        force_setattr(built, "sequence", self._sequence)
+        self._send_times[process_id] = -math.inf
 
 
 def _build_outlook(record: ControlRecord, reports: Iterable[AgentReport]) -> JobOutlook:
     versions = select_input_versions(record.index.input_fingerprint if record.checkpoints else None)
-    return JobOutlook(versions, round(max((r.prestart.setup_seconds for r in reports), default=0)))
+    return JobOutlook(versions, round(max([r.prestart.setup_seconds for r in reports], default=0)))
 
 
-def _get_placements(directive: AgentDirective) -> tuple[object, ...]:
-    return directive.placement, directive.paced_placement
-
-
-def _is_reported(directive: AgentDirective, report: AgentReport) -> bool:
-    reported = (report.generation, report.directive_sequence)
-    return reported >= (directive.generation, directive.sequence)
+def _omit_placements(directive: AgentDirective) -> AgentDirective:
+    """They are most of a directive's bytes. An agent never returns to an older directive."""
+    return replace(directive, placement=None, paced_placement=None, keeps_placements=True)
 
 
 def _choose_delta_bases(record: ControlRecord, storage: StorageMap) -> _DeltaBases:
@@ -243,84 +293,46 @@ def _add_share_bases(
     return plans
 
 
-def _build_restores(inputs: DirectiveInputs) -> dict[int, Restore]:
-    """Return the restore of each agent that has one, by its process id."""
-    if (by_rank := inputs.uncommitted_restores) is not None:
-        return {key: by_rank[rank] for key, rank in inputs.restores.items() if rank in by_rank}
-    checkpoint = inputs.record.get_newest_checkpoint()
-    if not inputs.restores or checkpoint is None or inputs.record.needs_resharding():
-        return {}
-
-    @cache
-    def resolve_nodes(*holder_sets: tuple[int, ...]) -> tuple[Holder, ...]:
-        return inputs.storage.resolve_holders(inputs.record, chain(*holder_sets))
-
-    def resolve_holders(shares: SharedContent) -> tuple[Holder, ...]:
-        return resolve_nodes(*(o.holders for share in shares for o in share.list_objects()))
-
-    shared_holders, restores = list(map(resolve_holders, checkpoint.shared)), {}
-    for process_id, rank in inputs.restores.items():
-        part, contents = checkpoint.parts[rank], checkpoint.get_shared_contents(rank)
-        holders = resolve_holders((part,))
-        for reference in part.shared:
-            holders += shared_holders[reference.content_index]
-        restores[process_id] = Restore(rank, checkpoint.step, part, holders, contents)
-    return restores
+def _choose_placements(inputs: DirectiveInputs, process_id: int, machine: str) -> _Placements:
+    storage, world_size = inputs.storage, inputs.record.world_size
+    uploader = inputs.assignments.get(process_id) or inputs.local_snapshots.get(process_id)
+    if uploader and not inputs.is_last:
+        ring_fraction = uploader.rank / world_size
+        paced = storage.get_paced_placement(machine, uploader.rank, world_size)
+        if paced is None and storage.has_slow_machines:
+            paced = storage.get_placement(machine, ring_fraction)
+        return storage.get_placement(machine, ring_fraction, is_even=True), paced
+    if (rewrite := inputs.rewrites.get(process_id)) is None:
+        return _NO_PLACEMENTS
+    rank = rewrite.key.rank
+    paced = storage.get_paced_placement(machine, rank, world_size)
+    return paced or storage.get_placement(machine, rank / world_size, is_even=True), None
 
 
 def _build_directive(
+    template: AgentDirective,
     inputs: DirectiveInputs,
     process_id: int,
-    machine: str,
-    buffer_size: int,
+    assignment: Assignment | None,
+    placements: _Placements,
     delta_bases: Mapping[int, StoredObject],
     sharing_plans: Mapping[int, SharingPlan],
     restore: Restore | None,
-    requirements: LaunchRequirements | None,
-    file_lists: dict[str, FileList],
-    outlook: JobOutlook,
 ) -> AgentDirective:
-    record, storage = inputs.record, inputs.storage
-    assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
-    placement = paced_placement = None
+    """Return a new object."""
     local_snapshot = inputs.local_snapshots.get(process_id)
     uploader = None if inputs.is_last else assignment or local_snapshot
-    if uploader:
-        ring_fraction = uploader.rank / record.world_size
-        placement = storage.get_placement(machine, ring_fraction, is_even=True)
-        paced_placement = storage.get_paced_placement(machine, uploader.rank, record.world_size)
-        if paced_placement is None and storage.has_slow_machines:
-            paced_placement = storage.get_placement(machine, ring_fraction)
-    elif rewrite:
-        placement = storage.get_paced_placement(machine, rewrite.key.rank, record.world_size)
-        placement = placement or storage.get_placement(
-            machine, rewrite.key.rank / record.world_size, is_even=True
-        )
-    is_spare = inputs.assignments and not assignment
-    return AgentDirective(
-        generation=record.version.generation,
-        record_sequence=record.version.sequence,
-        job_id=record.job_id,
+    rank = uploader.rank if uploader else -1
+    return replace(
+        template,
         assignment=assignment,
         restore=restore,
-        permit=inputs.permit if uploader and uploader.rank not in inputs.stored_ranks else None,
-        local_attempt=inputs.local_attempt if assignment else 0,
+        permit=inputs.permit if uploader and rank not in inputs.stored_ranks else None,
         local_snapshot=local_snapshot,
-        committed_attempt=inputs.committed_attempt,
-        placement=placement,
-        delta_base=delta_bases.get(uploader.rank) if uploader else None,
-        sharing=sharing_plans.get(uploader.rank) if uploader else None,
-        rewrite=rewrite,
+        placement=placements[0],
+        delta_base=delta_bases.get(rank),
+        rewrite=inputs.rewrites.get(process_id),
+        paced_placement=placements[1],
+        sharing=sharing_plans.get(rank),
         archive_task=inputs.archive_tasks.get(process_id),
-        spare_buffer_size=buffer_size if is_spare else None,
-        is_last=inputs.is_last,
-        has_deadline=inputs.has_deadline,
-        bounds_memory=machine in inputs.bounded_machines,
-        is_resize_pending=bool(assignment and assignment.world_size != record.get_worker_count()),
-        paced_placement=paced_placement,
-        next_permit=inputs.next_permit if assignment else None,
-        requirements=requirements,
-        file_lists=file_lists,
-        outlook=outlook,
-        launch_generation=record.launch.first_generation if inputs.assignments else 0,
     )

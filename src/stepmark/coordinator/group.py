@@ -55,8 +55,9 @@ class RankGroup:
         self.stopped_agents = StoppedAgents(context, assignments)
         self.hedging = Hedging(context, now, assignments)
         self.blocked_restores = BlockedRestores(context.config.failure_timeout, history)
-        self.reports: list[AgentReport] = []
-        """By rank."""
+        self._index = context.registry.agent_index
+        self.reports = self._index.track_ranks(assignments)
+        """By rank. Each new report replaces its entry, so a caller that keeps it must copy it."""
         self.is_running = False
         """Every rank has restored its state."""
         self.has_returned = False
@@ -73,9 +74,25 @@ class RankGroup:
         self._stalled_stop = StalledStopDetector(context.config, self._start_step)
         self._accepted_revision = -1
         self._interruption_time: float | None = None
+        self._membership_revision = -1
+        self._unassigned_agents: list[int] = []
 
     def has_lost_agent(self) -> bool:
-        return not self._context.registry.agents.keys() >= self.assignments.keys()
+        return len(self._index.reports) - len(self.list_unassigned_agents()) < len(self.assignments)
+
+    def list_unassigned_agents(self) -> list[int]:
+        if self._membership_revision != self._index.membership_revision:
+            self._membership_revision = self._index.membership_revision
+            self._unassigned_agents = [k for k in self._index.reports if k not in self.assignments]
+        return self._unassigned_agents
+
+    def list_exceptional_reports(self) -> list[AgentReport]:
+        """Return the ranks' share of AgentIndex.list_exceptional_reports, in no defined order."""
+        reports = self._index.list_exceptional_reports()
+        return [report for report in reports if report.info.process_id in self.assignments]
+
+    def has_failure(self) -> bool:
+        return any(report.failure for report in self.list_exceptional_reports())
 
     def observe_reports(self, now: float, must_stop: bool = False) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
@@ -84,15 +101,14 @@ class RankGroup:
             message = f"the agent of rank {join_names(lost)} exited or is silent"
             has_exited = self._context.registry.timed_out.keys().isdisjoint(self.assignments)
             return FailureDiagnosis("lost", lost, message, error_type=EXTERNAL_KILL * has_exited)
-        self.reports = list(map(agents.__getitem__, self.assignments))
         seconds = SCAN_SECONDS_PER_RANK * len(self.reports)
         is_due = now - self._scan_time >= min(seconds, self._context.config.heartbeat_seconds)
-        self.is_scanned = is_due or not self.is_running or any(r.failure for r in self.reports)
+        self.is_scanned = is_due or not self.is_running or self.has_failure()
         if not self.is_scanned:
             return None
         self._scan_time = now
         self.hedging.scan_agents(now)
-        if (revision := self._context.registry.agent_revision) != self._accepted_revision:
+        if (revision := self._index.configuration_revision) != self._accepted_revision:
             for process_id, refusal in find_refusals(self.reports, self.requirements).items():
                 return FailureDiagnosis("unfit", (self.assignments[process_id].rank,), refusal)
             self._accepted_revision = revision
@@ -138,17 +154,18 @@ class RankGroup:
         """Whether the ranks wait for a commit, because one has too much uncommitted output."""
         return any(
             report.progress.activity == "throttled" and report.stalled_seconds >= minimum_seconds
-            for report in self.reports
+            for report in self.list_exceptional_reports()
         )
 
     def is_waiting_for_commit(self) -> bool:
         """Whether a rank can run no step, and cannot finish, until a checkpoint commits."""
-        return any(report.progress.activity in ("holding", "throttled") for report in self.reports)
+        reports = self.list_exceptional_reports()
+        return any(report.progress.activity in ("holding", "throttled") for report in reports)
 
     def should_interrupt_finishing(self, now: float, is_requested: bool) -> bool:
         """The code after the loop gets one failure timeout to return. A resume runs it again."""
-        activities = {report.progress.activity for report in self.reports}
-        if not (is_requested and self.is_running and "finishing" in activities):
+        reports = self.list_exceptional_reports() if is_requested and self.is_running else ()
+        if not any(report.progress.activity == "finishing" for report in reports):
             self._interruption_time = None
             return False
         timeout = self._context.config.failure_timeout
@@ -179,16 +196,16 @@ class RankGroup:
         """due and hold are an operator's requests, which take priority over the trial restore."""
         checkpoints, trial, reports = self.checkpoints, self.trial, self.reports
         is_held = checkpoints.is_held(reports)
-        holding = [
-            r for r in reports if r.progress.activity == "holding" and not checkpoints.is_held([r])
-        ]
+        exceptional = self.list_exceptional_reports()
+        holding = [r for r in exceptional if r.progress.activity == "holding"]
+        holding = [report for report in holding if not checkpoints.is_held([report])]
         is_at_end = not all(map(self._is_at_milestone, holding))
         milestone = self._context.config.find_next_milestone(record.get_committed_step())
         if any(report.progress.step == milestone for report in holding):
             trial.handle_milestone_wait(milestone, record.get_committed_step())
         if self.is_throttled():
             trial.handle_throttled_ranks()
-        snapshots = [u.snapshot for r in reports for u in (r.upload, r.next_upload) if u]
+        snapshots = [u.snapshot for r in exceptional for u in (r.upload, r.next_upload) if u]
         snapshots = [snapshot for snapshot in snapshots if snapshot.generation == self._generation]
         trial.is_needed |= any(snapshot.needs_trial for snapshot in snapshots)
         due |= any(snapshot.unsaved_variables for snapshot in snapshots)  # Its commit ends the job.
@@ -225,7 +242,7 @@ class RankGroup:
 
     def _is_ending(self) -> bool:
         """Whether only a step that is discarded runs. If it fails, the manifest is unverified."""
-        failed = [report for report in self.reports if report.failure]
+        failed = [report for report in self.list_exceptional_reports() if report.failure]
         if any(report.failure and report.failure.cause == "replay" for report in failed):
             return False
         if self.trial.phase is TrialPhase.HOLDING:
@@ -257,12 +274,13 @@ class RankGroup:
         return {key: rank for key, rank in self.hedging.preloads.items() if key in spares}
 
     def _observe_progress(self, now: float) -> None:
-        activities = {report.progress.activity for report in self.reports}
+        exceptional = self.list_exceptional_reports()
+        activities = {report.progress.activity for report in exceptional}
         if not activities.isdisjoint(("idle", "starting")):
             return
-        self.step = max(self.step, *(report.progress.step for report in self.reports))
+        self.step = max(self.step, *[report.progress.step for report in self.reports])
         self.step_count = self.reports[0].progress.step_count or None  # 0 if it is unknown.
-        self.has_returned = activities == {"returned"}
+        self.has_returned = activities == {"returned"} and len(exceptional) == len(self.reports)
         if not self.is_running:
             self.is_running = True
             self._history.record_recovery(now - self._start_time)

@@ -174,7 +174,8 @@ class Leader:
                 now, self.group.reports, self.moves.speeds.weights, ends
             )
             if not ends:
-                self._outage_log.observe_reports(self.group.reports, self.group.step)
+                exceptional = self.group.list_exceptional_reports()
+                self._outage_log.observe_reports(exceptional, self.group.step)
         if decision is not LeaderDecision.RELEASE_LEADERSHIP:
             self._send_directives(now, is_last=decision is LeaderDecision.START_GENERATION)
         return decision
@@ -365,8 +366,8 @@ class Leader:
         self._decision.fail_launch(self.record, message, bool(self.group and self.group.is_running))
 
     def _list_spares(self) -> list[int]:
-        busy = self.draining.union(self.group.assignments if self.group else ())
-        return list_spares(self._context, self.record, busy)
+        keys = self.group.list_unassigned_agents() if self.group else self._context.registry.agents
+        return list_spares(self._context, self.record, (k for k in keys if k not in self.draining))
 
     def _list_usable_spares(self, group: RankGroup) -> list[AgentReport]:
         spares = (self._context.registry.agents[key] for key in self._list_spares())

@@ -186,7 +186,7 @@ class CoordinatorMachine:
     def is_idle(self, now: float) -> bool:
         """Whether no election, write or recovery is in progress, and no timeout is half over."""
         registry, group = self.registry, self.leader and self.leader.group
-        if registry.get_longest_silence_seconds(now) > self.context.config.failure_timeout / 2:
+        if registry.list_silent_processes(now - self.context.config.failure_timeout / 2):
             return False
         if self.proposer.phase is ProposerPhase.STANDBY:
             return not any(report.leader_is_silent for report in registry.storage.values())
@@ -194,7 +194,7 @@ class CoordinatorMachine:
             group
             and group.is_running
             and not (self.proposer.pending or group.detector.suspected_ranks)
-            and not any(report.failure for report in group.reports)
+            and not group.has_failure()
         )
 
     def create_report(self) -> CoordinatorReport:

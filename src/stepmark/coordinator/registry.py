@@ -1,8 +1,10 @@
 """The latest report of every live process."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Mapping
 
+from stepmark.coordinator.agent_index import AgentIndex
 from stepmark.coordinator.scheduling.memory import RankPeaks
 from stepmark.coordinator.voters import choose_witnesses
 from stepmark.protocol.agent import AgentReport
@@ -35,7 +37,8 @@ class Registry:
         """By process id: those whose identity a node under another name has too, or has taken."""
         self.named_witnesses: tuple[int, ...] = ()
         """Those of the highest known record. On an old disk image, one may hold no job."""
-        self.agents: dict[int, AgentReport] = {}
+        self.agent_index = AgentIndex()
+        self.agents: Mapping[int, AgentReport] = self.agent_index.reports
         """Those that have worked for another job are left out: they ignore every directive."""
         self.repair_agents: dict[int, AgentReport] = {}
         """They have no target, and so no worker."""
@@ -48,8 +51,6 @@ class Registry:
         """The highest that another coordinator has reported while it was stable."""
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
-        self.agent_revision = 0
-        """Grows with each report of an agent that differs in more than a heartbeat's fields."""
         self.process_revision = 0
         """Grows when a process is added or removed."""
         self.job_id = 0
@@ -79,12 +80,13 @@ class Registry:
         self._process_counts: Counter[int] = Counter()
         """By launch id."""
         self._verification_failures: Counter[int] = Counter()
-        self._stage_counts: Counter[tuple[object, ...] | None] = Counter()
         self._failure_timeout = failure_timeout
         self._record: ControlRecord | None = None
         self._reports: dict[int, Report] = {}
         self._report_times: dict[int, float] = {}
         self._first_report_times: dict[int, float] = {}
+        self._oldest_report_time = -math.inf
+        """No report time is lower."""
 
     def bind_job(self, job_id: int) -> None:
         self.job_id, self.is_bound = job_id, True
@@ -98,15 +100,10 @@ class Registry:
         previous = self._reports.get(process_id)
         if previous and previous.counter >= report.counter:
             return False
-        self.process_revision += previous is None
         self._reports[process_id] = report
-        self._report_times[process_id] = now
-        self.muted.pop(process_id, None)
-        self._first_report_times.setdefault(process_id, now)
-        self.launch_ids.add(launch_id := report.info.launch_id)
+        self._set_report_time(process_id, now)
         if previous is None:
-            self._process_counts[launch_id] += 1
-            self._former_launch_ids.pop(launch_id, None)
+            self._add_process(now, report.info)
         if isinstance(report, StorageReport):
             return self._add_storage_report(report)
         if isinstance(report, CoordinatorReport):
@@ -117,17 +114,21 @@ class Registry:
             return previous is None or was_stable != report.is_stable
         if previous is None and not is_extra_agent(report.info.name):
             self.agent_join_time = now
-        self.agent_revision += 1
         return self._add_agent_report(report)
 
-    def renew_agent(self, report_time: float, previous: Report, report: Report) -> bool:
+    def renew_process(self, report_time: float, previous: Report, report: Report) -> bool:
         """A fast add_report for a report that fits a heartbeat. Return whether it applies."""
         process_id = report.info.process_id
-        if self.agents.get(process_id) is not previous or report.job_id != self.job_id:
+        if report.job_id != self.job_id:
             return False
-        assert isinstance(report, AgentReport)
-        self.agents[process_id] = self._reports[process_id] = report
-        self._report_times[process_id] = report_time
+        if isinstance(report, AgentReport) and self.agents.get(process_id) is previous:
+            self.agent_index.renew_report(process_id, report)
+        elif isinstance(report, StorageReport) and self.storage.get(report.node_id) is previous:
+            self.storage[report.node_id] = report
+        else:
+            return False
+        self._reports[process_id] = report
+        self._set_report_time(process_id, report_time)
         return True
 
     def mute_process(self, info: NodeInfo) -> None:
@@ -144,8 +145,7 @@ class Registry:
             self._remove_from_launcher(report.info.launch_id)
         if report and (role := self._find_role(report)):
             self._removed[report.info.name] = (report_time, role, report.info)
-        if agent := self.agents.pop(process_id, None):
-            self._remove_from_stage(agent)
+        if agent := self.agent_index.remove_agent(process_id):
             self.agent_exit_time = max(self.agent_exit_time, report_time)
             if process_id not in self.timed_out:
                 self.exited_agent = (report_time, agent.info)
@@ -202,11 +202,8 @@ class Registry:
 
     def remove_silent_processes(self, now: float, awaited: Collection[int] = ()) -> None:
         deadline = now - self._failure_timeout
-        self.timed_out = {
-            key: now - t
-            for key, t in self._report_times.items()
-            if t < deadline and key not in awaited
-        }
+        silent = (key for key in self.list_silent_processes(deadline) if key not in awaited)
+        self.timed_out = {key: now - self._report_times[key] for key in silent}
         for process_id in self.timed_out:
             self.remove_process(process_id)
         deadline = now - ABSENCE_TIMEOUTS * self._failure_timeout
@@ -243,10 +240,11 @@ class Registry:
         return now - self._report_times[process_id]
 
     def list_silent_processes(self, since_time: float) -> list[int]:
+        if self._oldest_report_time < since_time:
+            self._oldest_report_time = min(self._report_times.values(), default=math.inf)
+        if self._oldest_report_time >= since_time:
+            return []
         return [key for key, report_time in self._report_times.items() if report_time < since_time]
-
-    def get_longest_silence_seconds(self, now: float) -> float:
-        return now - min(self._report_times.values(), default=now)
 
     def list_processes(self) -> list[NodeInfo]:
         return [report.info for report in self._reports.values()]
@@ -265,6 +263,19 @@ class Registry:
             self.excluded = {}
             self.storage = {r.node_id: r for r in reports if self._may_join(r)}
             self.storage_revision += 1
+
+    def _set_report_time(self, process_id: int, report_time: float) -> None:
+        self._report_times[process_id] = report_time
+        if report_time < self._oldest_report_time:
+            self._oldest_report_time = report_time
+
+    def _add_process(self, now: float, info: NodeInfo) -> None:
+        self.process_revision += 1
+        self.muted.pop(info.process_id, None)
+        self._first_report_times[info.process_id] = now
+        self.launch_ids.add(info.launch_id)
+        self._process_counts[info.launch_id] += 1
+        self._former_launch_ids.pop(info.launch_id, None)
 
     def _remove_from_launcher(self, launch_id: int) -> None:
         self._process_counts[launch_id] -= 1
@@ -294,28 +305,14 @@ class Registry:
         return "coordinator" if report.info.process_id in self.coordinators else None
 
     def _add_agent_report(self, report: AgentReport) -> bool:
-        """An attempt waits for all ranks, so only the last one to leave a stage is urgent."""
         if report.job_id not in (0, self.job_id) and self.job_id:
             self.repair_agents.pop(report.info.process_id, None)
-            if known := self.agents.pop(report.info.process_id, None):
-                self._remove_from_stage(known)
-            return known is not None
+            return self.agent_index.remove_agent(report.info.process_id) is not None
         if not report.info.has_target:
             self.repair_agents[report.info.process_id] = report
             return report.rewrite is not None
-        previous = self.agents.get(report.info.process_id)
-        self.agents[report.info.process_id] = report
         self.rank_peaks.add_report(report.memory)
-        self._stage_counts[_get_upload_stage(report)] += 1
-        if previous is None or self._remove_from_stage(previous):
-            return True
-        return _summarize_report(previous) != _summarize_report(report)
-
-    def _remove_from_stage(self, report: AgentReport) -> bool:
-        """Return whether no agent is left in the upload stage of report."""
-        stage = _get_upload_stage(report)
-        self._stage_counts[stage] -= 1
-        return not self._stage_counts[stage]
+        return self.agent_index.add_report(report)
 
     def _is_duplicate(self, report: StorageReport) -> bool:
         """Two disks must not vote as one node. The record's name wins, and else the first."""
@@ -388,25 +385,4 @@ def _get_vote(report: StorageReport) -> tuple[object, ...]:
         report.leader_is_silent,
         report.has_committed_outcome,
         report.catalogs,
-    )
-
-
-def _get_upload_stage(report: AgentReport) -> tuple[object, ...]:
-    upload, next_upload = report.upload, report.next_upload
-    return (
-        upload and (upload.seal is None, upload.prepared is None, bool(report.reference)),
-        next_upload and report.has_local_snapshot(next_upload.snapshot),
-    )
-
-
-def _summarize_report(report: AgentReport) -> tuple[object, ...]:
-    return (
-        report.worker_is_ready,
-        report.load_error,
-        report.progress.generation,
-        report.progress.activity,
-        report.failure,
-        report.upload and (report.upload.error, report.upload.unit_ids),
-        report.rewrite is None,
-        report.archive_result and report.archive_result.task_id,
     )

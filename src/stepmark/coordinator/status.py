@@ -85,15 +85,16 @@ def _describe_prestart(context: CoordinatorContext) -> PrestartStatus:
 
 def _describe_drain_error(context: CoordinatorContext, leader: Leader) -> str:
     """Until the ranks and the leader have moved, a drain waits for a checkpoint instead."""
+    if all(drain.is_complete for drain in leader.drains.plan.drains):
+        return ""
     busy = (context.info.process_id, *(leader.group.assignments if leader.group else ()))
-    is_pending = not all(drain.is_complete for drain in leader.drains.plan.drains)
-    return leader.rewrites.last_error if is_pending and leader.draining.isdisjoint(busy) else ""
+    return leader.rewrites.last_error if leader.draining.isdisjoint(busy) else ""
 
 
 def _describe_refused_spares(context: CoordinatorContext, leader: Leader) -> dict[str, str]:
     """Without a group, the message names a refusal. Of a traceback, the last line is kept."""
     agents, group = context.registry.agents, leader.group
-    spares = [agents[key] for key in agents if key not in group.assignments] if group else []
+    spares = [agents[key] for key in group.list_unassigned_agents()] if group else []
     return {
         agents[process_id].info.name: refusal.splitlines()[-1]
         for process_id, refusal in list_refusals(context, leader.record, spares).items()
@@ -188,7 +189,7 @@ def _get_state(
         if message:
             return "waiting", "; ".join(filter(None, (message, packing.message)))
         return preparing, ""
-    if stalled := list_stalled_readers(group.reports):
+    if stalled := list_stalled_readers(group.list_exceptional_reports()):
         machines = join_names({report.info.machine for report in stalled})
         return "waiting", f"waiting for the dataset's store on {machines}: {stalled[0].store_error}"
     if not group.is_running:

@@ -1,6 +1,7 @@
 """Messages between coordinators and agents.
 
 Both directions carry complete state and are repeated, so loss and reordering do no harm.
+A leader holds many of each struct with gc=False. They form no cycles, so collections skip them.
 """
 
 import math
@@ -39,7 +40,7 @@ EXTERNAL_KILL = "killed"
 """The error type of a worker that another process or the kernel has ended."""
 
 
-class Holder(Struct, frozen=True, array_like=True):
+class Holder(Struct, frozen=True, array_like=True, gc=False):
     node_id: int
     name: str
     address: Address | None
@@ -47,7 +48,7 @@ class Holder(Struct, frozen=True, array_like=True):
     disk_is_healthy: bool = True
 
 
-class Placement(Struct, frozen=True, array_like=True):
+class Placement(Struct, frozen=True, array_like=True, gc=False):
     """Live storage nodes, in order of preference. Any of them may hold an object together."""
 
     candidates: tuple[Holder, ...]
@@ -60,7 +61,7 @@ class Placement(Struct, frozen=True, array_like=True):
     max_data_count: int = 8
 
 
-class Assignment(Struct, frozen=True, array_like=True):
+class Assignment(Struct, frozen=True, array_like=True, gc=False):
     rank: int
     world_size: int
     peer_addresses: dict[int, Address]
@@ -94,7 +95,7 @@ class Assignment(Struct, frozen=True, array_like=True):
         return self.start_step is not None and not self.saved_world_size
 
 
-class Restore(Struct, frozen=True, array_like=True):
+class Restore(Struct, frozen=True, array_like=True, gc=False):
     rank: int
     step: int
     part: Part
@@ -135,7 +136,7 @@ class Permit(Struct, frozen=True, array_like=True):
     """If not 0, upload while ranks wait, and otherwise only to keep up with this rate."""
 
 
-class LocalSnapshot(Struct, frozen=True, array_like=True):
+class LocalSnapshot(Struct, frozen=True, array_like=True, gc=False):
     """A sealed snapshot that an agent holds, with its reference digests and uncommitted output."""
 
     rank: int
@@ -188,7 +189,7 @@ class SharingPlan(Struct, frozen=True, array_like=True):
     includes_pages: bool = True
 
 
-class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True):
+class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     generation: int
     sequence: int = 0
     record_sequence: int = 0
@@ -257,7 +258,7 @@ class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True):
         return self.assignment is not None or self.spare_buffer_size is not None
 
 
-class Snapshot(Struct, frozen=True, tag=True, omit_defaults=True):
+class Snapshot(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     """A filled buffer. The part is its first part_size bytes.
 
     Bytes output_offset to output_size of the rank's output are at output_start in the buffer.
@@ -312,7 +313,7 @@ class Seal(Struct, frozen=True, array_like=True):
     body_digest: bytes = b""
 
 
-class PreparedPart(Struct, frozen=True, array_like=True):
+class PreparedPart(Struct, frozen=True, array_like=True, gc=False):
     """The objects that a part names: uploaded for this attempt, or reused from the record."""
 
     digest: bytes
@@ -336,7 +337,7 @@ class PreparedPart(Struct, frozen=True, array_like=True):
         return [stored for stored in objects if stored] + shared
 
 
-class Upload(Struct, frozen=True, array_like=True):
+class Upload(Struct, frozen=True, array_like=True, gc=False):
     snapshot: Snapshot
     prepared: PreparedPart | None = None
     error: str | None = None
@@ -374,7 +375,7 @@ class StoreOutage(Struct, frozen=True, tag=True):
     error: str
 
 
-class AgentReport(Struct, frozen=True, tag=True, omit_defaults=True):
+class AgentReport(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     info: NodeInfo
     counter: int
     generation: int

@@ -36,7 +36,7 @@ class StepTotals(NamedTuple):
         return self.compute_seconds + self.input_seconds
 
 
-class StepTimes(Struct, frozen=True, array_like=True):
+class StepTimes(Struct, frozen=True, array_like=True, gc=False):
     """The mean seconds per step in a worker's recent samples."""
 
     compute_seconds: float
@@ -52,7 +52,7 @@ class StepTimes(Struct, frozen=True, array_like=True):
         return self.compute_seconds + self.input_seconds + self.exchange_seconds
 
 
-class Progress(Struct, frozen=True, array_like=True):
+class Progress(Struct, frozen=True, array_like=True, gc=False):
     """A sample of what the worker is doing. change_count grows with each change."""
 
     generation: int = 0

@@ -1,7 +1,9 @@
 """Messages between a machine's relay and a coordinator. Any may be lost, repeated or reordered."""
 
+from typing import TYPE_CHECKING, Any, TypedDict, get_type_hints
+
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from stepmark.protocol.agent import AgentDirective, AgentReport
 from stepmark.protocol.control import JobStatus
@@ -19,8 +21,12 @@ from stepmark.transport.sockets import Address
 ProcessReport = AgentReport | StorageReport
 MessageToProcess = AgentDirective | MessageToStorage
 StorageReply = RecordContent | ReadManifests | ManifestContents | FragmentsConfirmed
-LARGE_FIELDS = ("environment", "upload", "next_upload", "first_input")
-"""The optional fields of AgentReport that a ChangedReport may omit."""
+if TYPE_CHECKING:
+    ReportFields = dict[str, Any]
+else:  # The decoder checks each value against the type of the field that it names.
+    ReportFields = TypedDict(
+        "ReportFields", get_type_hints(AgentReport) | get_type_hints(StorageReport), total=False
+    )
 
 
 class AgentSample(Struct, frozen=True, array_like=True, gc=False):
@@ -39,32 +45,34 @@ class AgentSample(Struct, frozen=True, array_like=True, gc=False):
     rewrite_progress: int
 
 
-class Heartbeat(Struct, frozen=True, array_like=True, gc=False):
+_HEARTBEAT_FIELDS = frozenset(("counter", *AgentSample.__struct_fields__))
+
+
+class ReportUpdate(Struct, frozen=True, array_like=True, gc=False):
     """A report whose other fields equal those of each report since base_counter."""
 
     process_id: int
     base_counter: int
     counter: int
     age_seconds: float
+    """Since the process sent it. A relay never renews a report: only its process does."""
     sample: AgentSample | None
     """None for a storage node."""
+    changed_fields: ReportFields | None = None
+    """None in a heartbeat. It is empty if only the worker's activity has changed."""
 
 
-class ChangedReport(Struct, frozen=True, array_like=True):
+class WholeReport(Struct, frozen=True, array_like=True):
     report: ProcessReport
     age_seconds: float
-    """Since the process sent it. A relay never renews a report: only its process does."""
-    omitted_fields: tuple[str, ...] = ()
-    """They equal those of each report since base_counter."""
-    base_counter: int = 0
 
 
 class MachineReport(Struct, frozen=True, tag=True):
     counter: int
     process_ids: tuple[int, ...]
     """Of every process that exists, also if it is stopped."""
-    changes: tuple[ChangedReport, ...] = ()
-    heartbeats: tuple[Heartbeat, ...] = ()
+    whole_reports: tuple[WholeReport, ...] = ()
+    updates: tuple[ReportUpdate, ...] = ()
     is_muted: bool = False
     needs_status: bool = False
     lacks_leader: bool = False
@@ -78,12 +86,12 @@ class RelayDirective(Struct, frozen=True, tag=True):
     is_muted: bool = False
     """The relay reports only the start and the exit of a process."""
     needs_reports: bool = False
-    """The sender lacks the base of a heartbeat."""
+    """The sender lacks the base of an update."""
     status: JobStatus | None = None
     """For the launcher, from a leader with a quorum."""
 
 
-class Delivery(Struct, frozen=True, tag=True):
+class Delivery(Struct, frozen=True, tag=True, gc=False):
     process_id: int
     message: MessageToProcess
 
@@ -94,12 +102,13 @@ def create_sample(report: ProcessReport) -> AgentSample | None:
     return AgentSample(*(getattr(report, name) for name in AgentSample.__struct_fields__))
 
 
-def apply_sample(base: ProcessReport, counter: int, sample: AgentSample | None) -> ProcessReport:
-    if sample is None or not isinstance(base, AgentReport):
-        return replace(base, counter=counter)
-    return replace(
+def apply_update(base: ProcessReport, update: ReportUpdate) -> ProcessReport:
+    """The result shares the unchanged values with base. Raises TypeError for a foreign field."""
+    if (sample := update.sample) is None:
+        return replace(base, counter=update.counter, **update.changed_fields or {})
+    report = replace(
         base,
-        counter=counter,
+        counter=update.counter,
         directive_sequence=sample.directive_sequence,
         record_sequence=sample.record_sequence,
         progress=sample.progress,
@@ -112,22 +121,15 @@ def apply_sample(base: ProcessReport, counter: int, sample: AgentSample | None) 
         archive_progress=sample.archive_progress,
         rewrite_progress=sample.rewrite_progress,
     )
+    return replace(report, **update.changed_fields) if update.changed_fields else report
 
 
-def expand_change(change: ChangedReport, base: ProcessReport | None) -> ProcessReport | None:
-    """Return the whole report, or None if base lacks the omitted fields."""
-    if not change.omitted_fields:
-        return change.report
-    if not isinstance(base, AgentReport) or base.counter < change.base_counter:
-        return None
-    names = (name for name in LARGE_FIELDS if name in change.omitted_fields)
-    return replace(change.report, **{name: getattr(base, name) for name in names})
-
-
-def fits_heartbeat(previous: ProcessReport, report: ProcessReport) -> bool:
-    """A new activity is left out, because a coordinator acts on it at once."""
+def list_changed_fields(previous: ProcessReport, report: ProcessReport) -> list[str] | None:
+    """Return None if report fits a heartbeat. A new activity does not: a coordinator acts on it."""
+    values = zip(report.__struct_fields__, astuple(previous), astuple(report), strict=True)
+    names = [name for name, old, new in values if old != new and name not in _HEARTBEAT_FIELDS]
     if isinstance(previous, AgentReport) and isinstance(report, AgentReport):
         before, after = previous.progress, report.progress
         if (before.generation, before.activity) != (after.generation, after.activity):
-            return False
-    return apply_sample(previous, report.counter, create_sample(report)) == report
+            return names
+    return names or None

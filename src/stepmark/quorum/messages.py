@@ -11,7 +11,7 @@ from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, StoredObje
 from stepmark.transport.sockets import Address
 
 
-class NodeInfo(Struct, frozen=True, array_like=True):
+class NodeInfo(Struct, frozen=True, array_like=True, gc=False):
     """Facts about one process. process_id is random, and new each time the process starts."""
 
     process_id: int
@@ -36,7 +36,7 @@ class NodeInfo(Struct, frozen=True, array_like=True):
         return self.machine == self.name
 
 
-class StorageReport(Struct, frozen=True, tag=True, omit_defaults=True):
+class StorageReport(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     """A node's durable state. It serves as heartbeat, pre-vote, promise and acknowledgement."""
 
     info: NodeInfo

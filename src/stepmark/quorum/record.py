@@ -49,7 +49,7 @@ class FragmentId(NamedTuple):
     number: int
 
 
-class StoredObject(Struct, frozen=True, array_like=True, omit_defaults=True):
+class StoredObject(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """Immutable bytes. holders[i] is the node that stores fragment i; any data_count suffice.
 
     An object without holders is still in the archive that the job was created from.
@@ -96,7 +96,7 @@ def summarize_objects(objects: Iterable[StoredObject]) -> ObjectSummary:
     return ObjectSummary(frozenset(sizes), frozenset(layouts), node_ids, sizes)
 
 
-class Share(Struct, frozen=True, array_like=True):
+class Share(Struct, frozen=True, array_like=True, gc=False):
     """What one rank stored: base, overlaid with the blocks in delta that changed_blocks marks."""
 
     size: int
@@ -127,7 +127,7 @@ class SharedReference(Struct, frozen=True, array_like=True):
     extents: tuple[Extent, ...]
 
 
-class Part(Share, frozen=True, array_like=True):
+class Part(Share, frozen=True, array_like=True, gc=False):
     """One rank's snapshot. size and digest cover all of it; base and delta leave out `shared`."""
 
     output_size: int = 0
@@ -140,7 +140,7 @@ class Part(Share, frozen=True, array_like=True):
     """Whether base is a zlib stream. There is then no delta."""
 
 
-class OutputSegment(Struct, frozen=True, array_like=True):
+class OutputSegment(Struct, frozen=True, array_like=True, gc=False):
     """The first `size` bytes of `stored` are a rank's output from `offset` on."""
 
     offset: int
@@ -197,6 +197,10 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True, dict=True):
     def output_sizes(self) -> tuple[int, ...]:
         """By rank, including the retired ones."""
         return (*(part.output_size for part in self.parts), *self.retired_output_sizes)
+
+    @cached_property
+    def max_part_size(self) -> int:
+        return max(part.size for part in self.parts)
 
     def get_output_size(self, rank: int) -> int:
         return self.output_sizes[rank] if rank < len(self.output_sizes) else 0

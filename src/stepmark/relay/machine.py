@@ -10,22 +10,19 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import CoordinatorList, JobStatus
 from stepmark.protocol.relay import (
-    LARGE_FIELDS,
-    ChangedReport,
     Delivery,
-    Heartbeat,
     MachineReport,
     ProcessReport,
     RelayDirective,
+    ReportUpdate,
     StorageReply,
+    WholeReport,
     create_sample,
-    fits_heartbeat,
+    list_changed_fields,
 )
 from stepmark.quorum.messages import StorageReport
 from stepmark.relay.messages import (
@@ -60,10 +57,11 @@ class SendToCoordinator:
 class _Process:
     report: ProcessReport
     report_time: float
-    base_counter: int
+    change_counter: int
     """Of the last report that did not fit a heartbeat."""
-    field_counters: dict[str, int]
-    """For each of an agent's LARGE_FIELDS, that of the report in which it last changed."""
+    previous_change_counter: int = 0
+    field_counters: dict[str, int] = field(default_factory=dict)
+    """For each field that has changed, that of the report in which it last did."""
 
 
 @dataclass(slots=True)
@@ -100,12 +98,13 @@ class RelayMachine:
     def handle_report(self, now: float, report: ProcessReport) -> None:
         process_id = report.info.process_id
         known = self._processes.get(process_id)
-        if known and fits_heartbeat(known.report, report):
-            known.report, known.report_time, is_urgent = report, now, False
-        else:
-            self._processes[process_id] = _Process(
-                report, now, report.counter, _find_field_counters(known, report)
-            )
+        names = list_changed_fields(known.report, report) if known else []
+        process = self._processes[process_id] = known or _Process(report, now, report.counter)
+        process.report, process.report_time, is_urgent = report, now, False
+        if names is not None:
+            process.previous_change_counter = process.change_counter
+            process.change_counter = report.counter
+            process.field_counters.update(dict.fromkeys(names, report.counter))
             self._unchanged_agent_ids.discard(process_id)
             is_urgent = not (
                 isinstance(report, AgentReport) and self._unchanged_agent_ids and not report.failure
@@ -195,7 +194,7 @@ class RelayMachine:
     def _create_report(
         self, now: float, connection: _Connection, lacks_leader: bool
     ) -> MachineReport:
-        changes, heartbeats = [], []
+        whole_reports, updates = [], []
         for process_id, process in self._processes.items():
             report, age_seconds = process.report, now - process.report_time
             sent_counter = connection.sent_counters.get(process_id, 0)
@@ -204,17 +203,15 @@ class RelayMachine:
             if sent_counter == report.counter or (sent_counter and connection.is_muted):
                 continue
             connection.sent_counters[process_id] = report.counter
-            if sent_counter < process.base_counter:
-                changes.append(_create_change(process, sent_counter, age_seconds))
+            if sent_counter:
+                updates.append(_create_update(process, sent_counter, age_seconds))
             else:
-                counters = (process.base_counter, report.counter)
-                sample = create_sample(report)
-                heartbeats.append(Heartbeat(process_id, *counters, age_seconds, sample))
+                whole_reports.append(WholeReport(report, age_seconds))
         return MachineReport(
             self._report_count,
             tuple(self._processes),
-            tuple(changes),
-            tuple(heartbeats),
+            tuple(whole_reports),
+            tuple(updates),
             connection.is_muted,
             self._has_launcher,
             lacks_leader,
@@ -232,20 +229,12 @@ def _lacks_leader(report: ProcessReport) -> bool:
     return isinstance(report, StorageReport) and report.leader_is_silent and not report.is_witness
 
 
-def _find_field_counters(known: _Process | None, report: ProcessReport) -> dict[str, int]:
-    return {
-        name: known.field_counters[name]
-        if known and getattr(known.report, name) == getattr(report, name)
-        else report.counter
-        for name in (LARGE_FIELDS if isinstance(report, AgentReport) else ())
-    }
-
-
-def _create_change(process: _Process, sent_counter: int, age_seconds: float) -> ChangedReport:
-    omitted = {
-        name: counter
-        for name, counter in process.field_counters.items()
-        if counter <= sent_counter and getattr(process.report, name) is not None
-    }
-    report = replace(process.report, **dict.fromkeys(omitted))
-    return ChangedReport(report, age_seconds, tuple(omitted), max(omitted.values(), default=0))
+def _create_update(process: _Process, sent_counter: int, age_seconds: float) -> ReportUpdate:
+    """A lost heartbeat must not invalidate the base of the next change."""
+    report, base_counter, changed_fields = process.report, process.change_counter, None
+    if base_counter > sent_counter:
+        base_counter = min(sent_counter, process.previous_change_counter)
+        names = (name for name, counter in process.field_counters.items() if counter > sent_counter)
+        changed_fields = {name: getattr(report, name) for name in names}
+    counters, sample = (base_counter, report.counter), create_sample(report)
+    return ReportUpdate(report.info.process_id, *counters, age_seconds, sample, changed_fields)

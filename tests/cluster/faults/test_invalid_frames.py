@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from stepmark.exchange.listener import STALE_GENERATION, UNEXPECTED_RANK, PeerHello
 from stepmark.parts.messages import CheckFragment, ReadFragment, Refusal, WriteFragment
 from stepmark.protocol.control import Command, CoordinatorReport, JobStatus, StatusRequest
-from stepmark.protocol.relay import ChangedReport, Heartbeat, MachineReport
+from stepmark.protocol.relay import MachineReport, ReportUpdate, WholeReport
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import (
     FragmentsConfirmed,
@@ -138,8 +138,8 @@ def test_coordinator_and_workers_ignore_invalid_messages(scenario, nodes):
         Command("rollback", step=-1),
         Command("pin", step=1 << 62),
         Command("drain", machine="unknown"),
-        MachineReport(1, (7,), (ChangedReport(report, 0.0),)),
-        MachineReport(1, (7,), heartbeats=(Heartbeat(7, 1, 2, -1.0, None),)),
+        MachineReport(1, (7,), (WholeReport(report, 0.0),)),
+        MachineReport(1, (7,), updates=(ReportUpdate(7, 1, 2, -1.0, None),)),
         CoordinatorReport(replace(info, process_id=8), 1, -1),
     ]
     for message in messages:

@@ -329,5 +329,6 @@ def _merge_names(names_by_rank: Iterable[tuple[str, ...]]) -> tuple[str, ...]:
 def _check_same_boundary(rank: int, snapshot: Snapshot, first: Snapshot) -> None:
     if (snapshot.step, snapshot.final) != (first.step, first.final):
         raise AttemptFailed(f"rank {rank} is at step {snapshot.step}, rank 0 at {first.step}")
-    if differences := describe_differences(first.input_fingerprint, snapshot.input_fingerprint):
+    if snapshot.input_fingerprint != first.input_fingerprint:
+        differences = describe_differences(first.input_fingerprint, snapshot.input_fingerprint)
         raise MismatchError(f"the loader of rank {rank} differs from rank 0's: {differences}")

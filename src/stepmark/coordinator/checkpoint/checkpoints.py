@@ -166,7 +166,7 @@ class Checkpoints(Committer):
         updated = self._add_manifest(now, record, reports, storage)
         if self._is_proposed():
             self._measurements.update_slow_machines(reports)
-            self._proposed_reports = reports
+            self._proposed_reports = list(reports)
         return updated
 
     def handle_ranks_restored(self, now: float) -> None:

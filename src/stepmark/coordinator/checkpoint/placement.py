@@ -44,8 +44,9 @@ class StorageMap:
         self.tolerance = Tolerance(parity_count, fragments_per_domain)
         self._nodes = dict(nodes)
         self._successors: dict[int, StorageReport] = {}
+        self._holders: dict[int, Holder] = {}
         self._successor_names: dict[int, str] | None = None
-        """The node_names from which _successors was computed."""
+        """The node_names from which _successors and _holders were computed."""
         self._missing = {(node, key) for node, r in nodes.items() for key in r.missing_keys}
         for report in nodes.values():
             self._missing.update(pair for pair in report.wiped_fragments if pair[0] not in nodes)
@@ -141,14 +142,16 @@ class StorageMap:
         """A node that lost its identity answers for it: with the fragment, or that it is lost."""
         if self._successor_names is not record.membership.node_names:
             self._successor_names = record.membership.node_names
-            self._successors = find_successors(record, self._nodes)
+            self._successors, self._holders = find_successors(record, self._nodes), {}
         holders = []
         for node_id in dict.fromkeys(node_ids):
-            name = record.membership.node_names[node_id]
-            if report := self._nodes.get(node_id) or self._successors.get(node_id):
-                holders.append(Holder(node_id, name, report.info.address, report.disk_is_healthy))
-            else:
-                holders.append(Holder(node_id, name, None))
+            if (holder := self._holders.get(node_id)) is None:
+                name = record.membership.node_names[node_id]
+                holder = Holder(node_id, name, None)
+                if report := self._nodes.get(node_id) or self._successors.get(node_id):
+                    holder = Holder(node_id, name, report.info.address, report.disk_is_healthy)
+                self._holders[node_id] = holder
+            holders.append(holder)
         return tuple(holders)
 
     def get_redundancy(self, stored: StoredObject, assumed_live: Collection[int] = ()) -> int:

@@ -1,7 +1,7 @@
 """Chooses the checkpoints whose objects the leader examines one by one.
 
 It judges the others by their distinct sets of holders, so that a commit does not slow down with
-the number of pins and milestones.
+the number of pins and milestones. While nothing is damaged, that includes the newest ones.
 """
 
 from collections.abc import Callable, Iterable
@@ -26,11 +26,11 @@ def choose_repair_scope(
     nodes: LiveNodes,
     tracked_keys: Iterable[ObjectKey],
     is_repairable: Callable[[StoredObject], bool],
+    is_intact: Callable[[StoredObject], bool],
 ) -> RepairScope:
     """The scope has every checkpoint that names one of tracked_keys."""
     newest_count = max(2, MAX_EXAMINED_PARTS // max(1, record.world_size))
-    if not (older := record.checkpoints[:-newest_count]):
-        return RepairScope(record.checkpoints, [])
+    older = record.checkpoints[:-newest_count]
     damage = [(n, k) for n, r in nodes.items() for k in (*r.missing_keys, *r.unreadable_keys)]
     damaged_attempts = {key[:2] for _, key in damage if key.kind != "output"}
     tracked_attempts = {key[:2] for key in tracked_keys if key.kind != "output"}
@@ -55,8 +55,13 @@ def choose_repair_scope(
         (data_count, tuple(node for node in holders if node not in damaged_nodes))
         for data_count, holders in _collect_layouts(omitted_with_damage)
     }
-    checkpoints = (*reversed(chosen), *record.checkpoints[-newest_count:])
-    return RepairScope(checkpoints, [_create_sample(*layout) for layout in layouts])
+    newest = record.checkpoints[-newest_count:]
+    samples = [_create_sample(*layout) for layout in layouts]
+    if not (chosen or tracked_attempts or damage or any(r.wiped_fragments for r in nodes.values())):
+        newest_samples = [_create_sample(*layout) for layout in _collect_layouts(newest)]
+        if all(map(is_intact, newest_samples)):
+            newest, samples = (), samples + newest_samples
+    return RepairScope((*reversed(chosen), *newest), samples)
 
 
 def _collect_layouts(checkpoints: Iterable[Checkpoint]) -> set[tuple[int, tuple[int, ...]]]:

@@ -124,7 +124,7 @@ class Rewrites:
 
         keys = [source.key for task in self.tasks.values() for source in task.rewrite.sources]
         nodes = self._context.registry.storage
-        scope = choose_repair_scope(record, nodes, keys, is_repairable)
+        scope = choose_repair_scope(record, nodes, keys, is_repairable, storage.is_intact)
         examined = record.replace_index(checkpoints=scope.checkpoints)
         objects = {stored.key: stored for stored in examined.iterate_objects()}
         self._live_keys = set(objects)

@@ -6,6 +6,7 @@ Each decision is a function of the failure log and the live agents, so every lea
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
+from functools import cached_property
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -43,18 +44,22 @@ class Attribution:
         committed_step: int,
     ) -> None:
         """Failures of ended launches are left out, because an operator may have fixed them."""
-        launch_ids = {report.info.launch_id for report in agents}
+        launch_ids = _find_live_launch_ids(log, agents)
         self._entries = [
             replace(entry, ranks=ranks, cause="exit" if _is_agent_kill(entry) else entry.cause)
             for entry in log.entries
             if (ranks := tuple(failed for failed in entry.ranks if failed.launch_id in launch_ids))
         ]
         self._retried = [entry for entry in self._entries if entry.cause in RETRIED_CAUSES]
-        self._machines = {report.info.machine for report in agents}
+        self._agents = agents
         self._config = config
         self._log = log
         self._committed_step = committed_step
         self._is_single_host = is_single_host(agents)
+
+    @cached_property
+    def _machines(self) -> set[str]:
+        return {report.info.machine for report in self._agents}
 
     def get_input_fingerprint(self) -> dict[str, str]:
         """Without it, a retry before the first checkpoint would omit a shard that has vanished."""
@@ -246,7 +251,15 @@ def _is_agent_kill(entry: FailureEntry) -> bool:
 
 def is_single_host(agents: Collection[AgentReport]) -> bool:
     """Whether no other machine could tell a bad machine from a bad job."""
-    return len({"" if r.info.is_in_local_cluster else r.info.machine for r in agents}) < 2
+    hosts = ("" if report.info.is_in_local_cluster else report.info.machine for report in agents)
+    first = next(hosts, "")
+    return all(host == first for host in hosts)
+
+
+def _find_live_launch_ids(log: FailureLog, agents: Collection[AgentReport]) -> set[int]:
+    """Return those of the failed ranks that an agent still has."""
+    failed_ids = {failed.launch_id for entry in log.entries for failed in entry.ranks}
+    return failed_ids and failed_ids.intersection([report.info.launch_id for report in agents])
 
 
 def count_failures(entries: Collection[FailureEntry]) -> Counter[str]:

@@ -30,6 +30,7 @@ CPU_SAMPLE_SECONDS = 1.5
 """A sample this soon after a stall's start may show only the work that preceded the stall."""
 ALL_RANKS_TIMEOUT_SECONDS = 1800.0
 BROKEN_LINK_SECONDS = 600.0
+_HOLDING = ("holding", "throttled")
 
 
 @dataclass(frozen=True)
@@ -123,19 +124,21 @@ class FailureDetector:
         self, now: float, reports: list[AgentReport], redo_seconds: float
     ) -> FailureDiagnosis | None:
         """reports is indexed by rank. redo_seconds is the age of the rollback point."""
-        failures = {
-            rank: report.failure
-            for rank, report in enumerate(reports)
-            if report.failure and self._is_current_failure(report.failure)
-        }
-        if failures:
-            return self._classify_failures(now, reports, failures)
-        if any(report.generation != self._generation for report in reports):
-            return self._check_unreachable(reports, redo_seconds)
-        if any(report.store_error for report in reports):
-            self._store_error_time = now
-        if _is_store_down(reports):
-            self._store_outage_time = now
+        generation = self._generation
+        if any(r.generation != generation or r.failure or r.store_error for r in reports):
+            failures = {
+                rank: report.failure
+                for rank, report in enumerate(reports)
+                if report.failure and self._is_current_failure(report.failure)
+            }
+            if failures:
+                return self._classify_failures(now, reports, failures)
+            if any(report.generation != generation for report in reports):
+                return self._check_unreachable(reports, redo_seconds)
+            if any(report.store_error for report in reports):
+                self._store_error_time = now
+            if _is_store_down(reports):
+                self._store_outage_time = now
         return self._check_stragglers(now, reports, redo_seconds) or self._check_links(now, reports)
 
     def _is_current_failure(self, failure: Failure) -> bool:
@@ -217,9 +220,13 @@ class FailureDetector:
     ) -> FailureDiagnosis | None:
         config, history = self._config, self._history
         minimum_delay = min(1.0, (config.step_timeout or config.failure_timeout) / 2)
-        waits = sorted(
-            (r.stalled_seconds * (_is_waiting(r) or _is_holding(r)) for r in reports), reverse=True
-        )
+        waits = [
+            report.stalled_seconds
+            if report.progress.waiting_for != NOT_WAITING or report.progress.activity in _HOLDING
+            else 0.0
+            for report in reports
+        ]
+        waits.sort(reverse=True)
         # How long half of the ranks have waited. The wait of a minority is discounted.
         group_wait = max(waits[(len(waits) - 1) // 2], waits[0] / MINORITY_WAIT_FACTOR)
         if is_step_limited := len(reports) == 1 and config.step_timeout:
@@ -346,7 +353,7 @@ def _is_waiting(report: AgentReport) -> bool:
 
 def _is_holding(report: AgentReport) -> bool:
     """Whether the rank waits for a checkpoint, which needs the snapshots of all ranks."""
-    return report.progress.activity in ("holding", "throttled")
+    return report.progress.activity in _HOLDING
 
 
 def _is_blocked(report: AgentReport) -> bool:

@@ -1,9 +1,10 @@
 """Chooses the agent of each rank."""
 
 import itertools
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cache
 
 from msgspec.structs import replace
 
@@ -56,48 +57,48 @@ def assign_ranks(
     fastest. An extra agent is the last choice, and a quarantined machine the one before.
     """
     health = health or MachineHealth()
-    ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
 
-    def get_penalty(report: AgentReport) -> tuple[int, ...]:
+    @cache
+    def list_ranks_by_digest() -> dict[bytes, int]:
+        return {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
+
+    def get_order(report: AgentReport) -> tuple[tuple[int, ...], bool, float]:
         """A machine that has failed keeps its rank, but takes none for a quicker start."""
-        machine, is_evicted = report.info.machine, report.info.process_id in evicted
+        info = report.info
+        machine, is_evicted = info.machine, info.process_id in evicted
         has_rank = report.last_rank is not None and not is_evicted
         failure_count = 0 if has_rank else health.failure_counts[machine]
-        delay_penalty = max(get_delay_penalty(report), failure_count > 0)
-        return (
-            is_extra_agent(report.info.name),
+        if machine in busy_machines:
+            delay_penalty = 2 if machine == busy_machines[0] else 1
+        else:
+            is_ready = report.worker_is_ready or _restarts_before_download(report, checkpoint)
+            delay_penalty = is_evicted or failure_count > 0 or not is_ready
+        penalty = (
+            is_extra_agent(info.name),
             machine in health.quarantined,
             delay_penalty,
             failure_count,
             is_evicted and failure_count > 0,
         )
+        return penalty, has_unfinished_setup(report), get_slowness(machine)
 
-    def get_delay_penalty(report: AgentReport) -> int:
-        if report.info.machine in busy_machines:
-            return 2 if report.info.machine == busy_machines[0] else 1
-        is_ready_in_time = report.worker_is_ready or _restarts_before_download(report, checkpoint)
-        return 0 if is_ready_in_time and report.info.process_id not in evicted else 1
-
-    penalties = {report.info.process_id: get_penalty(report) for report in agents}
-    ordered = sorted(
-        agents,
-        key=lambda r: (
-            penalties[r.info.process_id],
-            has_unfinished_setup(r),
-            get_slowness(r.info.machine),
-            get_natural_order(r.info.name),
-        ),
-    )
+    classes = defaultdict(list)
+    for report in agents:
+        classes[get_order(report)].append(report)
+    groups: dict[tuple[int, ...], list[AgentReport]] = defaultdict(list)
+    for key in sorted(classes):
+        groups[key[0]] += sorted(classes[key], key=lambda r: get_natural_order(r.info.name))
+    ordered = itertools.chain(*groups.values())
     fastest = next((get_slowness(r.info.machine) for r in ordered if r.last_rank is None), 1.0)
     chosen: dict[int, int] = {}
     spares: list[int] = []
-    for _, group in itertools.groupby(ordered, lambda report: penalties[report.info.process_id]):
+    for group in groups.values():
         unclaimed = []
         for report in sorted(group, key=lambda report: report.last_rank is None):
-            held = (ranks_by_digest[d] for d in report.part_digests if d in ranks_by_digest)
             rank = report.last_rank
             if rank is None and get_slowness(report.info.machine) <= fastest:
-                rank = next(held, None)
+                held = (list_ranks_by_digest().get(digest) for digest in report.part_digests)
+                rank = next((rank for rank in held if rank is not None), None)
             if rank is None or rank in chosen or rank >= world_size:
                 unclaimed.append(report.info.process_id)
             else:
@@ -106,6 +107,8 @@ def assign_ranks(
         chosen.update(zip(unassigned_ranks, unclaimed, strict=False))
         spares += unclaimed[len(unassigned_ranks) :]
     order = [chosen[rank] for rank in range(world_size)] + spares
+    if not (broken_links or health.displaced_ranks):
+        return order[:world_size]
     machines = {report.info.process_id: report.info.machine for report in agents}
     agent_links = [link for link in broken_links if link <= machines.keys()]
     if evicted:  # Avoiding a link of machines could select another agent of the evicted machine.
@@ -128,6 +131,8 @@ def has_unfinished_setup(report: AgentReport) -> bool:
 
 def apply_moves(agents: Collection[AgentReport], moves: Collection[Move]) -> list[AgentReport]:
     """Return the reports as if each target had last run its rank, unless the move is obsolete."""
+    if not moves:
+        return list(agents)
     reports = {report.info.process_id: report for report in agents}
     sources = {(report.info.machine, report.last_rank): report for report in agents}
     targets = {r.info.name: r for r in agents if r.last_rank is None and r.worker_is_ready}

@@ -1,8 +1,10 @@
 """Chooses the agents that run the ranks of a generation."""
 
 from collections.abc import Collection
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
@@ -62,7 +64,8 @@ class GroupFormation:
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Add what the launch has fixed since the last write. The caller must propose it."""
         agents = self._context.registry.agents.values()
-        record = record_file_lists(record, agents)
+        requesters = self._context.registry.agent_index.list_exceptional_reports()
+        record = record_file_lists(record, requesters)
         requirements, self._unrecorded_requirements = self._unrecorded_requirements, None
         fixed = get_requirements(self._context, record)
         requirements = requirements or (fixed and allow_mixed_arithmetic(record, fixed, agents))
@@ -95,7 +98,7 @@ class GroupFormation:
         if requirements != get_requirements(self._context, record):
             self._unrecorded_requirements = requirements
             return {}
-        health = self._recorder.create_attribution(record).assess_machines()
+        health = attribution.assess_machines()
         busy = {*list_busy_machines(self._context, record), *health.displaced_ranks.values()}
         is_loading = len(eligible_agents) < len(usable)
         if (
@@ -117,33 +120,39 @@ class GroupFormation:
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         fingerprint = record.index.input_fingerprint
         if checkpoint is None and not fingerprint:
-            fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
+            fingerprint = attribution.get_input_fingerprint()
         evicted = history.take_evicted_agents()
         parts = checkpoint.parts if checkpoint else ()
         saved_world_size = len(parts) if record.needs_resharding() else 0
         recovers = is_recovery(self._context, record)
         accepted_changes = list_accepted_changes(self._context, record)
         environment = omit_libraries(requirements.environment)  # References digest it.
+        template = Assignment(
+            0,
+            record.world_size,
+            {},
+            checkpoint.step if checkpoint else None,
+            environment,
+            fingerprint,
+            checkpoint_generation=checkpoint.generation if checkpoint else None,
+            is_recovery=recovers,
+            has_file_lists=bool(record.launch.file_lists),
+            lost_variables=tuple(
+                v.name for v in record.diagnostics.lost_variables if not v.is_declared
+            ),
+            accepted_changes=accepted_changes,
+            may_precede_input=bool(checkpoint and checkpoint.step < record.index.input_step),
+            options=requirements.options,
+            saved_world_size=saved_world_size,
+        )
+        peer_ranks = _list_peer_ranks(record.world_size)
         return {
-            process_id: Assignment(
-                rank,
-                record.world_size,
-                {peer: addresses[peer] for peer in get_peer_ranks(rank, record.world_size)},
-                checkpoint.step if checkpoint else None,
-                environment,
-                fingerprint,
+            process_id: replace(
+                template,
+                rank=rank,
+                peer_addresses={peer: addresses[peer] for peer in peer_ranks[rank]},
                 restart_worker=process_id in evicted,
-                checkpoint_generation=checkpoint.generation if checkpoint else None,
                 reference=parts[rank].reference if parts and not saved_world_size else b"",
-                is_recovery=recovers,
-                has_file_lists=bool(record.launch.file_lists),
-                lost_variables=tuple(
-                    v.name for v in record.diagnostics.lost_variables if not v.is_declared
-                ),
-                accepted_changes=accepted_changes,
-                may_precede_input=bool(checkpoint and checkpoint.step < record.index.input_step),
-                options=requirements.options,
-                saved_world_size=saved_world_size,
                 output_size=checkpoint.get_output_size(rank) if checkpoint else 0,
             )
             for rank, process_id in enumerate(process_ids)
@@ -202,15 +211,16 @@ class GroupFormation:
             for process_id, report in self._context.registry.agents.items()
             if process_id not in excluded and report.job_id in (0, record.job_id)
         ]
-        machines = {report.info.machine for report in agents}
         quarantines = self._recorder.create_attribution(record).list_quarantines()
+        machines = {report.info.machine for report in agents} if quarantines else ()
         blocking = {
             name: q for name, q in quarantines.items() if q.is_blocking and name in machines
         }
-        agents = [report for report in agents if report.info.machine not in blocking]
+        if blocking:
+            agents = [report for report in agents if report.info.machine not in blocking]
         requirements = choose_requirements(self._context, record, agents)
         refusals = find_refusals(agents, requirements)
-        usable = [report for report in agents if report.info.process_id not in refusals]
+        usable = [r for r in agents if r.info.process_id not in refusals] if refusals else agents
         return _Candidates(agents, requirements, list(refusals.values()), usable, blocking)
 
     def _place_ranks(
@@ -278,6 +288,11 @@ class GroupFormation:
         machines = {report.info.machine for report in agents if report.environment is None}
         is_slow = now - self._import_wait_time > timeout
         return f"waiting for the job's import on {join_names(machines)}" if is_slow else ""
+
+
+@lru_cache(1)
+def _list_peer_ranks(world_size: int) -> list[tuple[int, ...]]:
+    return [tuple(get_peer_ranks(rank, world_size)) for rank in range(world_size)]
 
 
 def _list_regular_agents(agents: list[AgentReport]) -> list[AgentReport]:

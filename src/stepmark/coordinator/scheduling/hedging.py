@@ -37,10 +37,9 @@ class Hedging:
 
     def scan_agents(self, now: float) -> None:
         """After a stall, each agent has time for a report before it is newly suspected."""
-        registry, late = self._registry, []
-        if registry.get_longest_silence_seconds(now) > self._late_seconds:
-            late = registry.list_silent_processes(now - self._late_seconds)
-            late = [key for key in late if key in registry.agents]
+        registry = self._registry
+        late = registry.list_silent_processes(now - self._late_seconds)
+        late = [key for key in late if key in registry.agents]
         if now - self._scan_time > 2 * self._late_seconds or 2 * len(late) > len(registry.agents):
             self._stall_time = now
         self._scan_time = now

@@ -1,6 +1,6 @@
 """What the machines without a rank do: replace ranks, repair objects and receive fragments."""
 
-from collections.abc import Collection
+from collections.abc import Iterable
 
 from stepmark.coordinator.checkpoint.candidates import SpareStorage
 from stepmark.coordinator.checkpoint.retention import count_stored_bytes
@@ -35,18 +35,18 @@ def get_slowness(record: ControlRecord, machine: str) -> float:
 
 
 def list_spares(
-    context: CoordinatorContext, record: ControlRecord, excluded: Collection[int]
+    context: CoordinatorContext, record: ControlRecord, process_ids: Iterable[int]
 ) -> list[int]:
-    """Return the process ids of the regular agents that are not excluded, the best first."""
-    busy = list_busy_machines(context, record)
+    """Return the regular agents among process_ids, the best first."""
+    busy, agents = list_busy_machines(context, record), context.registry.agents
     order = {
         process_id: (
             report.info.machine in busy,
             has_unfinished_setup(report),
             get_slowness(record, report.info.machine),
         )
-        for process_id, report in context.registry.agents.items()
-        if process_id not in excluded and not is_extra_agent(report.info.name)
+        for process_id in process_ids
+        if not is_extra_agent((report := agents[process_id]).info.name)
     }
     return sorted(order, key=order.__getitem__)
 

@@ -73,11 +73,11 @@ class _HolderTableBuilder:
         self._references: dict[tuple[int, ...], tuple[int, int]] = {}
 
     def pack_object(self, stored: StoredObject) -> StoredObject:
-        if (holders := stored.holders) not in self._references:
+        if (reference := self._references.get(holders := stored.holders)) is None:
             start = holders.index(min(holders)) if holders else 0
             index = self._indexes.setdefault(_rotate_left(holders, start), len(self._indexes))
-            self._references[holders] = (index, start and len(holders) - start)
-        return replace(stored, holders=self._references[holders])
+            reference = self._references[holders] = (index, start and len(holders) - start)
+        return replace(stored, holders=reference)
 
     def build_table(self) -> HolderTable:
         nodes: dict[int, int] = {}
@@ -177,10 +177,12 @@ def decode_output_chain(contents: Sequence[bytes]) -> list[Outputs]:
 
 def _count_common_segments(first: Sequence[OutputSegment], second: Sequence[OutputSegment]) -> int:
     count = min(len(first), len(second))
-    return next((index for index in range(count) if first[index] != second[index]), count)
+    if first[:count] == second[:count]:
+        return count
+    return next(index for index in range(count) if first[index] != second[index])
 
 
 def _map_segments(
     segments: Iterable[OutputSegment], convert: Callable[[StoredObject], StoredObject]
 ) -> tuple[OutputSegment, ...]:
-    return tuple(replace(segment, stored=convert(segment.stored)) for segment in segments)
+    return tuple([OutputSegment(s.offset, s.size, convert(s.stored)) for s in segments])
