@@ -107,19 +107,9 @@ def assign_ranks(
         chosen.update(zip(unassigned_ranks, unclaimed, strict=False))
         spares += unclaimed[len(unassigned_ranks) :]
     order = [chosen[rank] for rank in range(world_size)] + spares
-    if not (broken_links or health.displaced_ranks):
-        return order[:world_size]
     machines = {report.info.process_id: report.info.machine for report in agents}
-    agent_links = [link for link in broken_links if link <= machines.keys()]
-    if evicted:  # Avoiding a link of machines could select another agent of the evicted machine.
-        broken_links = agent_links
-    connected = (
-        _exclude_endpoints(order, world_size, machines, broken_links, evicted)
-        or _exclude_endpoints(order, world_size, machines, agent_links, evicted)
-        or order
-    )
-    _avoid_links(connected, world_size, machines, broken_links)
-    order = list(dict.fromkeys(connected + order))
+    if broken_links:
+        order = _reorder_for_links(order, world_size, machines, broken_links, evicted)
     _displace_ranks(order, world_size, machines, health)
     return order[:world_size]
 
@@ -152,6 +142,25 @@ def _restarts_before_download(report: AgentReport, checkpoint: Checkpoint | None
     part = checkpoint.parts[report.last_rank or 0]
     download_seconds = part.size / DOWNLOAD_BYTES_PER_SECOND
     return part.digest in report.part_digests and report.load_seconds < download_seconds
+
+
+def _reorder_for_links(
+    order: list[int],
+    world_size: int,
+    machines: Mapping[int, str],
+    broken_links: Collection[Link],
+    evicted: Collection[int],
+) -> list[int]:
+    agent_links = [link for link in broken_links if link <= machines.keys()]
+    if evicted:  # Avoiding a link of machines could select another agent of the evicted machine.
+        broken_links = agent_links
+    connected = (
+        _exclude_endpoints(order, world_size, machines, broken_links, evicted)
+        or _exclude_endpoints(order, world_size, machines, agent_links, evicted)
+        or order
+    )
+    _avoid_links(connected, world_size, machines, broken_links)
+    return list(dict.fromkeys(connected + order))
 
 
 def _exclude_endpoints(
