@@ -1,5 +1,7 @@
 """The stored timeline against the ranks' own times. No test reads an event log."""
 
+import statistics
+
 import pytest
 
 from stepmark.protocol.control import Command
@@ -46,9 +48,21 @@ def get_status(cluster):
 
 @pytest.mark.parametrize("colocated", [False, True])
 @pytest.mark.parametrize("snapshot_seconds", [None, 2.0])
-def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated, snapshot_seconds):
+def test_lost_time_is_right_after_the_loss_of_two_leaders(colocated, snapshot_seconds):
+    """The step of each of the three failures comes from a heartbeat, and may be one too low."""
+    errors = []
+    for seed in range(4):
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            errors.append(measure_lost_time_errors(monkeypatch, seed, colocated, snapshot_seconds))
+    for values in zip(*errors, strict=True):
+        assert statistics.mean(values) == pytest.approx(0, abs=STEP_SECONDS)
+        assert all(-3 * STEP_SECONDS <= value <= STEP_SECONDS for value in values)
+
+
+def measure_lost_time_errors(monkeypatch, seed, colocated, snapshot_seconds):
+    """Return the errors of the lost time in total and by machine, after two leaders' loss."""
     options = {"snapshot_seconds": snapshot_seconds}
-    cluster, names = MeasuredCluster(monkeypatch, options=options, colocated=colocated), []
+    cluster, names = MeasuredCluster(monkeypatch, seed, options, colocated=colocated), []
     cluster.run_until_completed(35)
     (agent := find_agent(cluster, 2)).kill_worker(-9)
     for step in (45, 115):
@@ -60,8 +74,6 @@ def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated
     assert bool(snapshot_seconds) == any("on_demand" in e for e in cluster.list_events("commit"))
     assert expected > 2 * FAILURE_TIMEOUT
     lost = status.lost_time
-    assert lost.seconds - lost.by_cause["checkpoints"] == pytest.approx(expected, abs=STEP_SECONDS)
-    assert sum(lost.by_machine.values()) == pytest.approx(expected, abs=STEP_SECONDS)
     assert status.failure_count == sum(status.failures_by_machine.values()) == 3
     assert status.failures_by_machine.keys() == {agent.host.name, *names}
     assert status.dead_machines == tuple(names)
@@ -70,6 +82,8 @@ def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated
     stored = load_timeline(cluster.checker.newest.diagnostics.timeline)
     assert (stored.state, stored.commits[-1].step) == ("finished", STEP_COUNT)
     assert stored.count_events("commit") == len(cluster.list_events("commit"))
+    totals = (lost.seconds - lost.by_cause["checkpoints"], sum(lost.by_machine.values()))
+    return [seconds - expected for seconds in totals]
 
 
 def test_store_outage_that_one_rank_meets_first_is_no_failure(monkeypatch):
