@@ -142,4 +142,5 @@ class RelayNode(Process):
                 whole for whole in message.whole_reports if is_kept(whole.report.info.process_id)
             ),
             updates=tuple(update for update in message.updates if is_kept(update.process_id)),
+            renewed_ids=tuple(filter(is_kept, message.renewed_ids)),
         )

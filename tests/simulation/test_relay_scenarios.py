@@ -6,9 +6,17 @@ import pytest
 
 from stepmark.protocol.control import Command
 from stepmark.protocol.relay import MachineReport
+from stepmark.relay import machine as relay_machine
 from stepmark.relay.messages import LauncherPoll
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.scenario_steps import find_agent, start_cluster
+from tests.simulation.sweep import run_seed
+
+
+@pytest.fixture
+def omit_samples(monkeypatch):
+    """The relays leave out as many samples as in the largest job."""
+    monkeypatch.setattr(relay_machine, "SAMPLE_SECONDS_PER_WORKER", 1.0)
 
 
 def start_machines(**options):
@@ -98,6 +106,42 @@ def test_stopped_agent_is_replaced_while_its_machine_goes_on_reporting():
     assert cluster.list_events("failure")[0]["machines"] == [agent.host.name]
     assert agent.host.disk.state.node_id in registry.storage
     cluster.run_to_end()
+
+
+@pytest.mark.usefixtures("omit_samples")
+def test_large_job_sends_a_third_of_the_samples_and_still_detects_a_stopped_agent(monkeypatch):
+    cluster, _ = start_machines()
+    cluster.relaunch_job(checkpoint_steps=1000, checkpoint_seconds=1000.0, snapshot_seconds=1000.0)
+    cluster.run_for(4 * FAILURE_TIMEOUT)
+    failure_count, agent = len(cluster.list_events("failure")), find_agent(cluster, 3)
+    reports, process_id = record_reports(cluster, monkeypatch), agent.info.process_id
+    cluster.run_for(4 * FAILURE_TIMEOUT)
+    sample_count = sum(u.process_id == process_id for _, r in reports for u in r.updates)
+    renewal_count = sum(process_id in report.renewed_ids for _, report in reports)
+    assert sample_count >= 7 and renewal_count >= 2 * sample_count - 2
+    assert len(cluster.list_events("failure")) == failure_count
+    registry = cluster.find_leader().machine.registry
+    agent.pause()
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    silent_time = cluster.find_leader().read_clock() - FAILURE_TIMEOUT / 3
+    assert registry.list_silent_processes(silent_time) == [process_id]
+
+
+@pytest.mark.usefixtures("omit_samples")
+def test_job_with_omitted_samples_keeps_every_promise_under_random_faults():
+    results = [run_seed(seed) for seed in range(8)]
+    assert {result.seed: result.error for result in results if result.error} == {}
+
+
+def test_time_in_which_the_leader_has_not_read_its_sockets_is_no_silence():
+    cluster, agent = start_machines()
+    leader = cluster.find_leader()
+    leader.machine.set_read_time(leader.read_clock())
+    cluster.network.filters.append(lambda source, *_: source.host is agent.host)
+    cluster.run_for(1.5 * FAILURE_TIMEOUT)
+    assert not cluster.list_events("failure")
+    leader.machine.set_read_time(leader.read_clock())
+    cluster.run_until(lambda: cluster.list_events("failure"), FAILURE_TIMEOUT / 3)
 
 
 def test_stopped_storage_node_times_out_while_its_machine_keeps_its_rank():

@@ -27,6 +27,7 @@ class AgentIndex:
         self._stage_counts: Counter[tuple[object, ...]] = Counter()
         self._sequence_counts: Counter[tuple[int, int]] = Counter()
         """By job_id and record_sequence."""
+        self._configured: AgentReport | None = None
         self._ranks: dict[int, int] = {}
         self._ranked_reports: list[AgentReport] = []
 
@@ -40,6 +41,7 @@ class AgentIndex:
         self.renew_report(process_id, report)
         if previous is None or _get_configuration(previous) != _get_configuration(report):
             self.configuration_revision += 1
+            self._share_configuration(report)
         if _is_exceptional(report):
             self._exceptional_ids[process_id] = None
         else:
@@ -79,6 +81,13 @@ class AgentIndex:
     def get_highest_sequence(self, job_id: int) -> int:
         """Return the highest record_sequence among the agents of job_id."""
         return max((n for other_id, n in self._sequence_counts if other_id == job_id), default=0)
+
+    def _share_configuration(self, report: AgentReport) -> None:
+        """Each copy of a report touches its values, and shared ones are in the CPU's cache."""
+        known, self._configured = self._configured, report
+        for name in ("job_id", "environment", "options", "prestart"):
+            if known and getattr(known, name) == getattr(report, name):
+                force_setattr(report, name, getattr(known, name))
 
     def _remove_sequence(self, report: AgentReport) -> None:
         key = (report.job_id, report.record_sequence)

@@ -79,6 +79,9 @@ class MachineConnections(Generic[KeyT]):
             is_due = report.is_muted != connection.is_muted
             is_due |= bool(report.whole_reports and not reports)
             is_urgent = self._update_connection(now, key, report)
+            machine.registry.renew_report_times(
+                now - report.renewal_age_seconds, report.renewed_ids
+            )
         for whole in report.whole_reports:
             process_id = whole.report.info.process_id
             base = reports.get(process_id)

@@ -3,6 +3,7 @@
 Messages only update what is known. advance() makes the decisions, in time linear in the cluster.
 """
 
+import math
 import random
 
 from msgspec.structs import replace
@@ -94,6 +95,7 @@ class CoordinatorMachine:
         self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
+        self._read_time = math.inf
         self._readers = Readers()
         self._lacks_reports = False
         self._report_count = 0
@@ -150,6 +152,10 @@ class CoordinatorMachine:
         """While machines are muted, their absence from the registry means nothing."""
         self._lacks_reports = lacks_reports
 
+    def set_read_time(self, read_time: float) -> None:
+        """Every message that had arrived by read_time has been handled. Later ones may wait."""
+        self._read_time = read_time
+
     def may_be_stable(self) -> bool:
         """Whether no standby needs reports, provided that this coordinator has a quorum."""
         record = self.proposer.committed
@@ -164,7 +170,8 @@ class CoordinatorMachine:
         self.observe_clock(now)
         context, proposer, registry = self.context, self.proposer, self.registry
         group = self.leader.group if self.leader else None
-        registry.remove_silent_processes(now, group.choose_awaited_agents(now) if group else ())
+        awaited = group.choose_awaited_agents(now) if group else ()
+        registry.remove_silent_processes(now, awaited, self._read_time)
         self.other_jobs.remove_silent_processes(now)
         context.leases.remove_expired_leases(now)
         addresses = (report.info.address for report in registry.coordinators.values())

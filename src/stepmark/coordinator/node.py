@@ -35,6 +35,8 @@ from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 
 ADVANCE_GAP_FACTOR = 3
 """The wait after each advance(), as a multiple of its duration, so that reports are batched."""
+MIN_GAP_SECONDS = 1e-6
+"""A sleep of 0 would start no timer."""
 TICK_SECONDS = 0.1
 TICK_INTERVAL_FACTOR = 4
 """The wait for a tick that no message has called for, as a multiple of the last one's duration."""
@@ -126,10 +128,22 @@ class CoordinatorNode:
             self._is_idle = self._machine.is_idle(start_time)
             seconds = time.thread_time() - start_cpu_time
             gap_seconds, timeout = choose_tick_delays(seconds, heartbeat_seconds, self._is_idle)
-            await asyncio.sleep(gap_seconds)
-            with suppress(TimeoutError):
-                async with asyncio.timeout(timeout):
-                    await self._wake.wait()
+            self._machine.set_read_time(await self._wait_for_tick(gap_seconds, timeout))
+
+    async def _wait_for_tick(self, gap_seconds: float, timeout: float) -> float:
+        """Return the time of the last timer. The event loop reads every socket before a timer.
+
+        That may take seconds if this process is short of CPU time.
+        """
+        read_time = time.monotonic() + gap_seconds
+        await asyncio.sleep(max(gap_seconds, MIN_GAP_SECONDS))
+        deadline = time.monotonic() + timeout
+        try:
+            async with asyncio.timeout(timeout):
+                await self._wake.wait()
+        except TimeoutError:
+            return deadline
+        return read_time
 
     def close(self) -> None:
         self._event_writer.shutdown()
@@ -171,9 +185,11 @@ class CoordinatorNode:
 
     async def _batch_reads(self) -> None:
         """Block the idle event loop, because waking for a heartbeat costs more than handling it."""
+        read_time = 0.0
         while True:
             if self._is_idle and not self._wake.is_set():
-                time.sleep(READ_BATCH_SECONDS)
+                time.sleep(max(0.0, read_time + READ_BATCH_SECONDS - time.monotonic()))
+                read_time = time.monotonic()
                 await asyncio.sleep(READ_BATCH_SECONDS / 50)
             else:
                 await asyncio.sleep(TICK_SECONDS)

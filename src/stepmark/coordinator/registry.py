@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from stepmark.coordinator.agent_index import AgentIndex
 from stepmark.coordinator.scheduling.memory import RankPeaks
@@ -131,6 +131,12 @@ class Registry:
         self._set_report_time(process_id, report_time)
         return True
 
+    def renew_report_times(self, report_time: float, process_ids: Iterable[int]) -> None:
+        """A process that has been removed returns only with a report."""
+        for process_id in process_ids:
+            if self._report_times.get(process_id, report_time) < report_time:
+                self._report_times[process_id] = report_time
+
     def mute_process(self, info: NodeInfo) -> None:
         self.remove_process(info.process_id)
         self.muted[info.process_id] = info
@@ -200,8 +206,11 @@ class Registry:
                 self.excluded[removed.info.process_id] = removed
                 self.storage_revision += 1
 
-    def remove_silent_processes(self, now: float, awaited: Collection[int] = ()) -> None:
-        deadline = now - self._failure_timeout
+    def remove_silent_processes(
+        self, now: float, awaited: Collection[int] = (), read_time: float = math.inf
+    ) -> None:
+        """Reports that have arrived since read_time may be unread, so that time is no silence."""
+        deadline = min(now, read_time) - self._failure_timeout
         silent = (key for key in self.list_silent_processes(deadline) if key not in awaited)
         self.timed_out = {key: now - self._report_times[key] for key in silent}
         for process_id in self.timed_out:

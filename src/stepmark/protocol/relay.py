@@ -77,6 +77,10 @@ class MachineReport(Struct, frozen=True, tag=True):
     needs_status: bool = False
     lacks_leader: bool = False
     """The machine's storage node hears no leader. No standby stays muted then."""
+    renewed_ids: tuple[int, ...] = ()
+    """Of the processes whose new heartbeat is left out, which only a large job does."""
+    renewal_age_seconds: float = 0.0
+    """Of the oldest of those heartbeats."""
 
 
 class RelayDirective(Struct, frozen=True, tag=True):

@@ -37,6 +37,9 @@ from stepmark.transport.sockets import Address
 MessageToRelay = Delivery | RelayDirective | CoordinatorList
 BATCH_SECONDS_PER_WORKER = 2e-5
 """A report waits this long for those of the other processes, up to a tenth of a heartbeat."""
+SAMPLE_SECONDS_PER_WORKER = 200e-6
+MAX_SAMPLE_HEARTBEATS = 2.5
+"""Within that time after a sample, an uneventful heartbeat only renews its process."""
 KEEPALIVE_HEARTBEATS = 1.25
 """Above 1, so that a relay sends a message of its own only if all of its processes are silent."""
 
@@ -59,7 +62,9 @@ class _Process:
     report_time: float
     change_counter: int
     """Of the last report that did not fit a heartbeat."""
-    previous_change_counter: int = 0
+    sample: ProcessReport
+    """The last report that is more than a renewal."""
+    sample_time: float
     field_counters: dict[str, int] = field(default_factory=dict)
     """For each field that has changed, that of the report in which it last did."""
 
@@ -69,6 +74,8 @@ class _Connection:
     is_muted: bool = False
     sent_counters: dict[int, int] = field(default_factory=dict)
     """By process id."""
+    sent_change_counters: dict[int, int] = field(default_factory=dict)
+    """The base of each process's next change. So a lost heartbeat does not invalidate it."""
     is_report_due: bool = True
     replies: list[StorageReply] = field(default_factory=list)
     status: JobStatus | None = None
@@ -85,6 +92,7 @@ class RelayMachine:
         self._batch_seconds = min(
             config.heartbeat_seconds / 10, config.workers * BATCH_SECONDS_PER_WORKER
         )
+        self._sample_seconds = _choose_sample_seconds(config)
         self._announced_addresses: tuple[Address, ...] = ()
         self._has_launcher = False
         self._processes: dict[int, _Process] = {}
@@ -99,10 +107,12 @@ class RelayMachine:
         process_id = report.info.process_id
         known = self._processes.get(process_id)
         names = list_changed_fields(known.report, report) if known else []
-        process = self._processes[process_id] = known or _Process(report, now, report.counter)
+        process = known or _Process(report, now, report.counter, report, now)
+        self._processes[process_id] = process
         process.report, process.report_time, is_urgent = report, now, False
+        if names is not None or self._needs_sample(now, process):
+            process.sample, process.sample_time = report, now
         if names is not None:
-            process.previous_change_counter = process.change_counter
             process.change_counter = report.counter
             process.field_counters.update(dict.fromkeys(names, report.counter))
             self._unchanged_agent_ids.discard(process_id)
@@ -124,6 +134,7 @@ class RelayMachine:
         self._processes.pop(process_id, None)
         for connection in self._connections.values():
             connection.sent_counters.pop(process_id, None)
+            connection.sent_change_counters.pop(process_id, None)
             connection.is_report_due = True
         self._schedule_report(now)
         return actions
@@ -194,7 +205,7 @@ class RelayMachine:
     def _create_report(
         self, now: float, connection: _Connection, lacks_leader: bool
     ) -> MachineReport:
-        whole_reports, updates = [], []
+        whole_reports, updates, renewal_ages = [], [], {}
         for process_id, process in self._processes.items():
             report, age_seconds = process.report, now - process.report_time
             sent_counter = connection.sent_counters.get(process_id, 0)
@@ -203,10 +214,14 @@ class RelayMachine:
             if sent_counter == report.counter or (sent_counter and connection.is_muted):
                 continue
             connection.sent_counters[process_id] = report.counter
-            if sent_counter:
-                updates.append(_create_update(process, sent_counter, age_seconds))
+            if sent_counter >= process.sample.counter:
+                renewal_ages[process_id] = age_seconds
+            elif sent_counter:
+                base_counter = connection.sent_change_counters[process_id]
+                updates.append(_create_update(process, base_counter, age_seconds))
             else:
                 whole_reports.append(WholeReport(report, age_seconds))
+            connection.sent_change_counters[process_id] = process.change_counter
         return MachineReport(
             self._report_count,
             tuple(self._processes),
@@ -215,6 +230,22 @@ class RelayMachine:
             connection.is_muted,
             self._has_launcher,
             lacks_leader,
+            tuple(renewal_ages),
+            max(renewal_ages.values(), default=0.0),
+        )
+
+    def _needs_sample(self, now: float, process: _Process) -> bool:
+        """A stall is reported in each heartbeat from before it can count, and so is its end."""
+        previous, report = process.sample, process.report
+        if now - process.sample_time >= self._sample_seconds:
+            return True
+        if not (isinstance(previous, AgentReport) and isinstance(report, AgentReport)):
+            return False
+        return (
+            previous.directive_sequence != report.directive_sequence
+            or previous.progress.suspended != report.progress.suspended
+            or 2 * max(previous.stalled_seconds, report.stalled_seconds)
+            >= min(self._config.failure_timeout, self._config.step_timeout or math.inf)
         )
 
     def _schedule_report(self, deadline: float) -> None:
@@ -224,17 +255,20 @@ class RelayMachine:
         self.addresses = tuple(dict.fromkeys(self._seeds + self._announced_addresses))
 
 
+def _choose_sample_seconds(config: JobConfig) -> float:
+    seconds, heartbeat = SAMPLE_SECONDS_PER_WORKER * config.workers, config.heartbeat_seconds
+    return min(seconds, MAX_SAMPLE_HEARTBEATS * heartbeat) if seconds > heartbeat else 0.0
+
+
 def _lacks_leader(report: ProcessReport) -> bool:
     """Witnesses are left out, because a leader addresses only a few of them."""
     return isinstance(report, StorageReport) and report.leader_is_silent and not report.is_witness
 
 
-def _create_update(process: _Process, sent_counter: int, age_seconds: float) -> ReportUpdate:
-    """A lost heartbeat must not invalidate the base of the next change."""
-    report, base_counter, changed_fields = process.report, process.change_counter, None
-    if base_counter > sent_counter:
-        base_counter = min(sent_counter, process.previous_change_counter)
-        names = (name for name, counter in process.field_counters.items() if counter > sent_counter)
+def _create_update(process: _Process, base_counter: int, age_seconds: float) -> ReportUpdate:
+    report, changed_fields = process.report, None
+    if process.change_counter > base_counter:
+        names = (name for name, counter in process.field_counters.items() if counter > base_counter)
         changed_fields = {name: getattr(report, name) for name in names}
     counters, sample = (base_counter, report.counter), create_sample(report)
     return ReportUpdate(report.info.process_id, *counters, age_seconds, sample, changed_fields)
