@@ -5,9 +5,12 @@ import logging
 import os
 import resource
 import secrets
+import socket
+import threading
 import time
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import tenacity
@@ -41,7 +44,10 @@ from stepmark.reader.run_directory import (
     read_launch_info,
     write_launch_info,
 )
+from stepmark.storage.log_server import serve_log_request
+from stepmark.storage.warning_log import WarningLog
 from stepmark.system_calls import create_memory_file
+from stepmark.transport.admission import accept_connections
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.name_groups import is_same_host, list_group_members
 from stepmark.transport.sockets import Address, create_listener
@@ -54,6 +60,7 @@ PORT_TIMEOUT_SECONDS = 10.0
 """The workers of a killed launcher hold its ports until the kernel has freed their memory."""
 RELEASE_TIMEOUT_SECONDS = 90.0
 """Longer than a launcher's waits for other machines after the job's end."""
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -90,18 +97,7 @@ class LaunchPlan:
         host: str,
         domain: str | None,
     ) -> Address:
-        retry = tenacity.Retrying(
-            retry=tenacity.retry_if_exception(
-                lambda error: isinstance(error, OSError) and error.errno == errno.EADDRINUSE
-            ),
-            stop=tenacity.stop_after_delay(PORT_TIMEOUT_SECONDS),
-            wait=tenacity.wait_fixed(0.05),
-            reraise=True,
-        )
-        try:
-            listener = self.resources.enter_context(retry(create_listener, *bind))
-        except OSError as error:
-            raise UsageError(f"cannot listen on {bind[0]}:{bind[1]} for {name}: {error}") from error
+        listener = self._open_listener(name, bind)
         config = NodeConfig(
             role=role,
             name=name,
@@ -119,6 +115,29 @@ class LaunchPlan:
         )
         self.nodes.append(config)
         return config.address
+
+    def start_log_server(self, bind: Address) -> None:
+        """Answer `stepmark logs` in a thread of the launcher, until the plan is closed."""
+        listener = self._open_listener("the logs", bind)
+        serve = partial(serve_log_request, str(self.run_dir), partial(read_job_id, self.run_dir))
+        warn = partial(WarningLog(logger).log_warning, "cannot accept a connection: %s")
+        arguments = listener, self.credentials, serve, warn
+        threading.Thread(target=accept_connections, args=arguments, daemon=True).start()
+        self.resources.callback(listener.shutdown, socket.SHUT_RDWR)  # It ends a blocked accept.
+
+    def _open_listener(self, name: str, bind: Address) -> socket.socket:
+        retry = tenacity.Retrying(
+            retry=tenacity.retry_if_exception(
+                lambda error: isinstance(error, OSError) and error.errno == errno.EADDRINUSE
+            ),
+            stop=tenacity.stop_after_delay(PORT_TIMEOUT_SECONDS),
+            wait=tenacity.wait_fixed(0.05),
+            reraise=True,
+        )
+        try:
+            return self.resources.enter_context(retry(create_listener, *bind))
+        except OSError as error:
+            raise UsageError(f"cannot listen on {bind[0]}:{bind[1]} for {name}: {error}") from error
 
     def add_witness(self, node_index: int, name: str, directory: str) -> None:
         node, witness = self.nodes[node_index], (name, str(self.run_dir / directory))
@@ -246,7 +265,7 @@ def plan_machine(
     indexes = (i for i, entry in enumerate(options.join) if is_same_host(entry, (host, port)))
     join_index = next(indexes, None)
     if job.create and join_index is None and list_group_members(options.join[0]):
-        logging.getLogger(__name__).warning(
+        logger.warning(
             "this machine can only join a job that exists: %s has several addresses, and a new "
             "job needs a --join that begins with the names of single hosts",
             options.join[0][0],
@@ -270,6 +289,8 @@ def plan_machine(
     has_storage = options.has_storage and bool(job.target or not is_witness_directory)
     if has_storage:
         add_node("storage", "storage", 1)
+    else:
+        plan.start_log_server((options.bind_host, port + 1))
     for index in range(options.agent_count if job.target else 0):
         add_node("agent", f"agent-{index}", 2 + index)
     if not (plan.nodes[host_index:] or job.target):  # A witness runs inside another node.
@@ -302,9 +323,7 @@ def _wait_for_previous_launcher(run_dir: Path) -> None:
                 if status and status.state == "running":
                     return
                 if not has_warned:
-                    logging.getLogger(__name__).warning(
-                        "waiting for another `node` command to release %s", run_dir
-                    )
+                    logger.warning("waiting for another `node` command to release %s", run_dir)
                 has_warned = True
                 time.sleep(0.1)
 
@@ -326,7 +345,7 @@ def _merge_failure_domains(run_dir: Path, options: MachineOptions) -> dict[str, 
         return read_launch_info(run_dir).failure_domains | domains
     except (UsageError, OSError) as error:
         if not domains and os.path.lexists(run_dir / LAUNCH_NAME):
-            logging.getLogger(__name__).warning(
+            logger.warning(
                 "cannot read the previous --failure-domain, so the default applies: %s", error
             )
         return domains

@@ -69,7 +69,11 @@ class RemoteFragmentSource:
 
     def acquire_connection(self, node_id: int) -> socket.socket:
         """The caller must close it. Raises OSError."""
-        return self._pool.acquire_connection(self._get_address(node_id), self.timeout_seconds)
+        return self.connect_to_address(self._get_address(node_id))
+
+    def connect_to_address(self, address: Address) -> socket.socket:
+        """Like acquire_connection, for a machine that holds no fragment."""
+        return self._pool.acquire_connection(address, self.timeout_seconds)
 
     def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
         return self._send_request(ReadFragment(self.job_id, self.generation, fragment), node_id)

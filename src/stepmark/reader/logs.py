@@ -1,13 +1,16 @@
 """Collects the logs of a job's ranks from its machines, or from an archive."""
 
+import socket
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from itertools import chain
 
 import msgspec
 
-from stepmark.errors import UsageError
+from stepmark.errors import StepmarkError, UsageError
 from stepmark.parts.archive import Archive
 from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.fragment_source import RemoteFragmentSource
@@ -29,7 +32,7 @@ def read_logs(job: Job, rank: int | None) -> list[LogEntry]:
         contents = [_read_archived_logs(source.directory)]
     else:
         assert isinstance(source, RemoteFragmentSource)
-        contents = _request_logs(source, rank)
+        contents = _request_logs(job, source, rank)
     entries = {entry for entry in _decode_entries(contents) if rank in (None, entry.rank)}
     return sorted(entries, key=lambda entry: (entry.generation, entry.unix_time, entry.rank))
 
@@ -56,17 +59,37 @@ def _read_archived_logs(directory: ExternalDirectory) -> bytes:
     return bytes(buffer[: directory.read_into(ARCHIVED_LOG_NAME, buffer)])
 
 
-def _request_logs(source: RemoteFragmentSource, rank: int | None) -> Iterator[bytes]:
-    def request_files(node_id: int) -> list[bytes]:
+def _request_logs(job: Job, source: RemoteFragmentSource, rank: int | None) -> list[bytes]:
+    machines = {node.machine for node in job.wait_for_status().nodes if node.role == "agent"}
+    connectors: dict[str, Callable[[], socket.socket]] = {}
+    for node_id in source.list_node_ids():
+        machine, _, directory = (name := source.get_name(node_id)).rpartition("/")
+        if directory == "witness":
+            machines.add(machine)
+        else:
+            connectors[name] = partial(source.acquire_connection, node_id)
+    for machine in machines - {name.rpartition("/")[0] for name in connectors}:
+        host, _, port = machine.rpartition(":")
+        if port.isdigit():  # Without a storage node, the launcher answers on that node's port.
+            connectors[machine] = partial(source.connect_to_address, (host, int(port) + 1))
+
+    def request_files(name: str) -> list[bytes]:
         try:
-            with source.acquire_connection(node_id) as connection:
+            with connectors[name]() as connection:
                 send_message(connection, ReadLogs(source.job_id, rank))
                 return list(iter(lambda: receive_message(connection, _REPLY_DECODER), None))
         except OSError as error:
-            name = source.get_name(node_id)
             sys.stderr.write(f"warning: the logs on {name} are missing: {error}\n")
             return []
 
     with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
-        for contents in executor.map(request_files, source.list_node_ids()):
-            yield from contents
+        contents = list(chain.from_iterable(executor.map(request_files, connectors)))
+    if not contents:
+        subject = (
+            "no rank has printed anything" if rank is None else f"rank {rank} has printed nothing"
+        )
+        raise StepmarkError(
+            f"none of the job's {len(connectors)} machines has sent a log: either {subject}, or "
+            "the machines with the logs run no `node` command"
+        )
+    return contents

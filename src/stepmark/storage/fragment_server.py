@@ -5,7 +5,6 @@ import logging
 import os
 import socket
 import threading
-import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -46,7 +45,7 @@ from stepmark.storage.machine import StorageMachine
 from stepmark.storage.manifest_store import ManifestStore
 from stepmark.storage.verifier import FragmentVerifier
 from stepmark.storage.warning_log import WarningLog
-from stepmark.transport.admission import HandshakeLimiter, accept_in_thread
+from stepmark.transport.admission import accept_connections
 from stepmark.transport.sockets import receive_batches, receive_message, send_message
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
@@ -84,15 +83,8 @@ class FragmentServer:
             threading.Thread(target=check, daemon=True).start()
 
     def _accept_connections(self, listener: socket.socket) -> None:
-        listener.setblocking(True)
-        credentials, limiter = self._config.credentials, HandshakeLimiter()
-        while listener.fileno() >= 0:
-            try:
-                accept_in_thread(listener, credentials, limiter, self._serve_connection)
-            except (OSError, RuntimeError) as error:  # Out of descriptors or threads.
-                time.sleep(0.1)
-                if listener.fileno() >= 0:
-                    self._warnings.log_warning("cannot accept a connection: %s", error)
+        warn = partial(self._warnings.log_warning, "cannot accept a connection: %s")
+        accept_connections(listener, self._config.credentials, self._serve_connection, warn)
 
     def _serve_connection(self, connection: socket.socket) -> None:
         with suppress(OSError), connection:

@@ -82,3 +82,22 @@ def accept_in_thread(
     except RuntimeError:
         unregister_connection()
         raise
+
+
+def accept_connections(
+    listener: socket.socket,
+    credentials: Credentials,
+    handle: Callable[[socket.socket], None],
+    report_error: Callable[[Exception], None],
+) -> None:
+    """Call accept_in_thread until listener is closed."""
+    limiter = HandshakeLimiter()
+    with suppress(OSError):  # It is closed already.
+        listener.setblocking(True)
+    while listener.fileno() >= 0:
+        try:
+            accept_in_thread(listener, credentials, limiter, handle)
+        except (OSError, RuntimeError) as error:  # Out of descriptors or threads.
+            time.sleep(0.1)
+            if listener.fileno() >= 0:
+                report_error(error)

@@ -91,6 +91,17 @@ def test_worker_machine_serves_with_its_witness(machines):
     assert (directory / "witness").is_dir() and not (directory / "storage").exists()
 
 
+def test_logs_are_read_from_a_machine_without_storage(machines):
+    machines.start(range(3), "--create", "--storage-nodes", 3, "--agents", 0, *OPTIONS, workers=1)
+    machines.start([3], "--no-storage", *OPTIONS, workers=1)
+    wait_until(lambda: machines.read_logs().count("finished") >= 4, machines.read_logs)
+    assert b": completed " in machines.call("logs", "--rank", 0).stdout
+    kill_launchers([machines.processes.pop(3)])
+    result = machines.call("logs", check=False)
+    assert result.returncode == 1
+    assert b"the machines with the logs run no `node` command" in result.stderr
+
+
 def test_resume_beside_serving_machines_says_why_it_does_not_run(machines):
     machines.hold_at("step-6")
     machines.start(range(3), "--create")
