@@ -180,3 +180,26 @@ def test_environment_variable_that_only_setdefault_writes_is_named(monkeypatch):
 
     monkeypatch.setenv("stepmark_test_first".upper(), "")
     check_refusal(run_job, "os.environ.STEPMARK_TEST_FIRST")
+
+
+@pytest.mark.parametrize("is_added_in_step", [False, True])
+def test_hook_of_a_frozen_parameter_counts_like_any_other(is_added_in_step):
+    torch = pytest.importorskip("torch")
+
+    def run_job(worker):
+        weight = torch.nn.Parameter(torch.ones(()))
+        hook = partial(torch.mul, torch.tensor(2))
+        if not is_added_in_step:
+            weight.register_hook(hook)
+            weight.requires_grad_(False)
+        for step in worker.steps({"weight": weight}):
+            if is_added_in_step and step == 0:
+                weight.register_hook(hook)
+            if weight.requires_grad_(step % 2 == 1).requires_grad:
+                weight.square().backward()
+        return weight.grad.item()
+
+    if is_added_in_step:
+        assert list_lost_names(run_job, kill_step=1) == ["state/weight<hooks>"]
+    else:
+        check_job(run_job, step_count=4)

@@ -263,7 +263,7 @@ class Origins:
         }
         for index in graph.addresses:
             node, value = graph.nodes[index], graph.objects[index]
-            if type(node) is Array and node.requires_grad and list_hooks(value):
+            if type(node) is Array and node.kind != "ndarray" and list_hooks(value):
                 owners[self.find_path(value) or "a new tensor"] = value
         return owners
 

@@ -83,9 +83,12 @@ def _is_described(value: Any) -> bool:
     return not value.__kwdefaults__ and len(_select_scalars(held)) == len(held)
 
 
-def check_callables(saved: dict[str, str], current: dict[str, str]) -> None:
+def check_callables(saved: dict[str, str], owners: dict[str, Any]) -> None:
+    """Snapshots of release 0.4.0 describe every frozen tensor as one without hooks."""
+    current = describe_callables(list_callables(owners))
     for path, description in saved.items():
-        if current.get(path, "") != description:
+        is_described = description or getattr(owners.get(path), "requires_grad", True)
+        if is_described and current.get(path, "") != description:
             raise MismatchError(describe_change(path, description, current.get(path)))
 
 
