@@ -56,3 +56,11 @@ def test_last_finite_checkpoint_is_kept_and_the_cause_is_named(cluster, tmp_path
     cluster.run(JOB, stop_at_step=23, exit_code=75, **options)
     assert stepmark.load_state(cluster.run_dir)["weights"].tolist() == [46, 46]
     assert not cluster.get_status().non_finite
+
+
+def test_stop_at_step_is_exact_after_kills_on_both_sides_of_it(cluster, tmp_path):
+    job = JOB.replace(":train", ":count_steps_with_kills")
+    cluster.run(job, tmp_path, workers=2, storage_nodes=3, stop_at_step=5, exit_code=75)
+    assert sorted(path.name for path in tmp_path.glob("killed-*")) == ["killed-4", "killed-5"]
+    assert (cluster.get_status().state, list_steps("--dir", cluster.run_dir)[-1]) == ("stopped", 5)
+    assert stepmark.load_state(cluster.run_dir)["total"] == 2 * sum(range(5))
