@@ -121,6 +121,8 @@ class Classifier(lightning.LightningModule):
     def on_train_epoch_end(self):
         self.log("worst_loss", max(self.losses), sync_dist=True)
         self.losses.clear()
+        if not self.settings.get("loader_processes"):
+            self.log("first_label", next(iter(self.trainer.train_dataloader))[1][0].float())
 
     def validation_step(self, batch, batch_index):
         loss = nn.functional.cross_entropy(self.layers(batch[0]), batch[1])
@@ -197,6 +199,7 @@ def fit_model(settings, create_trainer, own_callbacks=(), **arguments):
         "weights": hashlib.sha256(weights).hexdigest(),
         "batch_indexes": trainer.batch_indexes,
         "counters": [trainer.global_step, trainer.current_epoch, stopping.stopped_epoch],
+        "validation_log_step": trainer.fit_loop.epoch_loop.val_loop._seen_batches_per_dataloader[0],
         "best": {Path(path).name: score.item() for path, score in checkpoint.best_k_models.items()},
         "files": sorted(path.name for path in Path(checkpoint.dirpath).iterdir()),
         "validation_loss": trainer.callback_metrics["validation_loss"].item(),

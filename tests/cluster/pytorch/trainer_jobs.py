@@ -41,14 +41,16 @@ class EventRecorder(TrainerCallback):
     def __init__(self):
         self.events = []
 
-    def on_epoch_begin(self, args, state, control, **kwargs):
+    def on_epoch_begin(self, args, state, control, model, **kwargs):
         self.events.append(["begin", state.global_step])
+        model.transformer.wpe.requires_grad_(state.global_step > 0)
 
     def on_epoch_end(self, args, state, control, **kwargs):
         self.events.append(["end", state.global_step])
 
-    def on_evaluate(self, args, state, control, **kwargs):
-        self.events.append(["evaluate", state.global_step])
+    def on_evaluate(self, args, state, control, eval_dataloader, **kwargs):
+        first_label = next(iter(eval_dataloader))["labels"][0, 0].item()
+        self.events.append(["evaluate", state.global_step, first_label])
 
 
 class CountingTrainer(Trainer):

@@ -30,6 +30,7 @@ class LoggedResults:
     def __init__(self, trainer: Any) -> None:
         self._trainer = trainer
         epoch_loop = trainer.fit_loop.epoch_loop
+        self._val_loop = epoch_loop.val_loop
         self._collections = {
             "training": epoch_loop._results,
             "validation": epoch_loop.val_loop._results,
@@ -37,7 +38,10 @@ class LoggedResults:
 
     def state_dict(self) -> dict[str, Any]:
         connector = self._trainer._logger_connector
-        return {name: _detach(getattr(connector, name)) for name in _CONNECTOR_FIELDS} | {
+        fields = {name: _detach(getattr(connector, name)) for name in _CONNECTOR_FIELDS}
+        # A logger gets them as the steps of the values that validation_step has logged.
+        fields["validation_batch_counts"] = dict(self._val_loop._seen_batches_per_dataloader)
+        return fields | {
             stage: {key: self._save_metric(metric) for key, metric in collection.items()}
             for stage, collection in self._collections.items()
         }
@@ -45,6 +49,7 @@ class LoggedResults:
     def load_state_dict(self, saved: dict[str, Any]) -> None:
         for name in _CONNECTOR_FIELDS:
             setattr(self._trainer._logger_connector, name, saved[name])
+        self._val_loop._seen_batches_per_dataloader.update(saved.get("validation_batch_counts", {}))
         for stage, collection in self._collections.items():
             collection.clear()
             collection.update({key: self._load_metric(m) for key, m in saved[stage].items()})

@@ -25,7 +25,6 @@ class CurrentWindow:
 
     def __init__(self, loader: Any, batch_limit: int | float) -> None:
         self.loader = loader
-        self.dataset, self.batch_size = loader.dataset, loader.batch_size
         self.batches: deque[Any] = deque()
         length = get_length(loader)
         if length is None and not isinstance(batch_limit, int):

@@ -60,6 +60,12 @@ class Trainer(lightning.Trainer):
         vars(self.strategy)["reduce"] = worker.unverified()(self.strategy.reduce)
         self._library_names = {*vars(self), "_library_names", "_last_val_time"} - earlier_names
 
+    @property
+    def train_dataloader(self) -> Any:
+        """The whole loader, so that a hook which iterates over it takes no batch from a step."""
+        window = super().train_dataloader
+        return None if window is None else window.loader
+
     def _read_job_attributes(self) -> dict[str, Any]:
         """Return those that a subclass or a hook has added."""
         return {n: value for n, value in vars(self).items() if n not in self._library_names}

@@ -4,6 +4,7 @@ A step is one optimizer update with its logging, evaluation and callbacks. An ep
 has `on_epoch_end` and the next `on_epoch_begin`, so a resume repeats and omits no callback.
 """
 
+import time
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
 from numbers import Real
@@ -25,7 +26,11 @@ from stepmark.integrations.transformers.refusals import (
     check_train_call,
     check_trainer,
 )
-from stepmark.integrations.transformers.trainer_state import UNVERIFIED_KEYS, SavedTrainer
+from stepmark.integrations.transformers.trainer_state import (
+    PROCESS_LOCAL,
+    UNVERIFIED_KEYS,
+    SavedTrainer,
+)
 from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.metric_values import RESERVED_NAMES
 from stepmark.worker.worker import Worker, open_loop
@@ -52,7 +57,11 @@ def attach_trainer(
     check_trainer(trainer, worker.world_size)
     check_strings("loader_process_local", loader_process_local)
     options = LoopOptions(unverified_keys, process_local)
-    options = replace(options, unverified_keys=(*UNVERIFIED_KEYS, *unverified_keys))
+    options = replace(
+        options,
+        unverified_keys=(*UNVERIFIED_KEYS, *unverified_keys),
+        process_local=(*PROCESS_LOCAL, *process_local),
+    )
     TrainerAdapter(worker, trainer, dict(state or {}), options, loader_process_local)
 
 
@@ -130,12 +139,14 @@ class TrainerAdapter:
             self._worker, saved.state, self._source, self._options, saved.framework_objects
         )
         saved.apply()
+        # The Trainer divides the counts of all steps by the time since then.
+        self._start_time = start_time - saved.state["trainer_runtime"]
         self._is_stepping = True
         while not self._loop.is_at_end():
-            self._run_epoch(start_time)
+            self._run_epoch()
         self._is_stepping = False
         self._loop.close()
-        return self._originals["_finalize_training"](trial, sample_count, start_time)
+        return self._originals["_finalize_training"](trial, sample_count, self._start_time)
 
     def _create_source(self) -> WindowLoader:
         trainer, loader = self._trainer, self._loader
@@ -156,7 +167,7 @@ class TrainerAdapter:
             batches, trainer.args.gradient_accumulation_steps, trainer.state.max_steps
         )
 
-    def _run_epoch(self, start_time: float) -> None:
+    def _run_epoch(self) -> None:
         trainer, state = self._trainer, self._saved.state
         epoch, batch_index = self._source.locate_step(self._loop.step)
         microbatches = self._loop.begin_step().records
@@ -173,7 +184,7 @@ class TrainerAdapter:
             num_update_steps_per_epoch=self._source.epoch_steps,
             trial=None,
             ignore_keys_for_eval=self._ignored_keys,
-            start_time=start_time,
+            start_time=self._start_time,
             resume_from_checkpoint="stepmark",
             epochs_trained=epoch,
             steps_trained_in_current_epoch=batch_index,
@@ -213,6 +224,7 @@ class TrainerAdapter:
             )
 
     def _end_step(self) -> None:
+        self._saved.state["trainer_runtime"] = time.time() - self._start_time
         self._saved.collect()
         self._loop.end_step()
 

@@ -9,8 +9,13 @@ from stepmark.errors import UsageError
 from stepmark.integrations.declared_fields import DeclaredFields, OtherAttributes
 from stepmark.state.codec.instances import get_package
 
-UNVERIFIED_KEYS = ("trainer_state/log_history", "trainer_state/best_model_checkpoint")
+UNVERIFIED_KEYS = (
+    *("trainer_state/log_history", "trainer_state/best_model_checkpoint"),
+    "trainer_runtime",
+)
 """They depend on the clock and on the files in `output_dir`."""
+PROCESS_LOCAL = ("state/optimizer<attributes>/gradient_state",)
+"""Accelerate's list of the loaders that are being read. Each microbatch sets its other fields."""
 _PROGRESS_FIELDS = (
     *("epoch", "global_step", "num_input_tokens_seen", "total_flos", "log_history"),
     *("best_metric", "best_global_step", "best_model_checkpoint", "stateful_callbacks"),
@@ -36,6 +41,8 @@ class SavedTrainer:
     ) -> None:
         callbacks = trainer.callback_handler.callbacks
         self._trainer, self._callbacks = trainer, list(callbacks)
+        self._max_steps = trainer.state.max_steps
+        self._accumulation_steps = trainer.args.gradient_accumulation_steps
         self.framework_objects = objects = [
             *(trainer, trainer.state, trainer.accelerator, trainer.callback_handler),
             *(callback for callback in callbacks if not hasattr(callback, "load_state_dict")),
@@ -54,6 +61,7 @@ class SavedTrainer:
             "trainer_state": self._progress.values,
             "trainer_totals": self._totals.values,
             "trainer_control": dict(vars(trainer.control)),
+            "trainer_runtime": 0.0,
             "is_in_epoch": True,
         }
         if trainer.accelerator.scaler is not None:
@@ -79,6 +87,10 @@ class SavedTrainer:
         for name, key in (("optimizer", "optimizer"), ("lr_scheduler", "scheduler")):
             if getattr(trainer, name) is not self.state[key]:
                 raise UsageError(f"a step has replaced trainer.{name}; change it in place")
+        if trainer.state.max_steps > self._max_steps:
+            raise UsageError("a step has raised state.max_steps; pass a larger max_steps instead")
+        if trainer.args.gradient_accumulation_steps != self._accumulation_steps:
+            raise UsageError("a step has changed gradient_accumulation_steps; keep it constant")
         self.state["trainer_control"].update(vars(trainer.control))
         for fields in (self._progress, self._totals, *self._attributes.values()):
             fields.collect()  # type: ignore[attr-defined]
