@@ -20,6 +20,8 @@ from tests.audit.history import EventLog
 from tests.audit.scenario import read_scenario
 
 DIRECTORY_VARIABLE = "AUDIT_DIRECTORY"
+STORED_BYTES_RATIO = 1.5
+"""Of a 2+1 code."""
 
 
 def create_probe_environment(directory):
@@ -133,7 +135,8 @@ def install_coordinator_probes():
     scenario = read_scenario(Path(os.environ[DIRECTORY_VARIABLE], "scenario.json"))
     coordinator_id = secrets.token_hex(4)
     if rate := scenario.gated_bytes_per_second:
-        UploadModes.choose_gated_rate = lambda modes, _model: rate * (modes.step_seconds > 0)
+        seconds = STORED_BYTES_RATIO * max(scenario.workload.state_bytes) / rate
+        UploadModes.choose_gated_seconds = lambda modes, _model: seconds * (modes.step_seconds > 0)
 
     @observe_method(HolderConfirmation, "_create_round")
     def log_repeated_round(round_, confirmation, *_arguments):

@@ -11,7 +11,7 @@ class RandomUploadModes(UploadModes):
         super().__init__()
         self._cluster, self._rng = cluster, rng
 
-    def choose_gated_rate(self, model) -> float:
+    def choose_gated_seconds(self, model) -> float:
         """The weights may name hosts that are down, or that have no storage node."""
         if self._rng.random() < 0.2:
             return 0.0
@@ -20,4 +20,4 @@ class RandomUploadModes(UploadModes):
             {host.name: self._rng.choice((0.0, self._rng.random())) for host in self._cluster.hosts}
         )
         self._cluster.log_event("simulator", "gating", weights=self.receiver_weights)
-        return 1e6
+        return 48.0

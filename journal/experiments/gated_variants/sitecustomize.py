@@ -12,14 +12,13 @@ import sys
 import time
 
 VARIANTS = [float(text) for text in os.environ.get("GATED_VARIANTS", "").split(",") if text]
-STORED_BYTES = 500e6
 
 
 def force_gating():
     from stepmark.coordinator.checkpoint.upload_mode import UploadModes
     from stepmark.coordinator.scheduling import spares
 
-    UploadModes.choose_gated_rate = lambda *_: 20e6
+    UploadModes.choose_gated_seconds = lambda *_: 25.0
     spares.UPLOAD_INTERVAL_FRACTION = 1.0
 
 
@@ -31,7 +30,7 @@ def rotate_variants():
     def plan_variant(self, action):
         rate, gating = plan_upload(self, action)
         if gating:
-            rate = STORED_BYTES / VARIANTS[action.snapshot.attempt % len(VARIANTS)]
+            gating.seconds = VARIANTS[action.snapshot.attempt % len(VARIANTS)]
         return rate, gating
 
     AgentNode._plan_upload = plan_variant

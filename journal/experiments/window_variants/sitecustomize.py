@@ -24,10 +24,9 @@ def select_variant(attempt):
 
 
 def force_gating():
-    from stepmark.coordinator.checkpoint import attempt, upload_mode
+    from stepmark.coordinator.checkpoint import upload_mode
 
-    upload_mode.UploadModes.choose_gated_rate = lambda *_: 20e6
-    attempt.MAX_GATED_SECONDS = 90.0
+    upload_mode.UploadModes.choose_gated_seconds = lambda *_: 90.0
 
 
 def rotate_senders():
@@ -45,6 +44,7 @@ def rotate_senders():
 
     def create_sender(code, streams, transfer):
         has_window, seconds, guard_share = select_variant(settings["attempt"])
+        transfer.gating.seconds = 0.0
         if transfer.bytes_per_second:
             transfer.bytes_per_second = code.share_size * len(streams) / seconds
         sender_class = gated_sender.GatedSender if has_window else unwindowed.ObjectSender

@@ -80,7 +80,7 @@ class ObjectSender(current.ObjectSender):
 
     def _get_deadline(self, offset: int) -> float:
         """Return when the round at offset is sent even if neither end waits."""
-        may_lag = self._gating and self._gating.may_lag
+        may_lag = self._gating and self._gating.waiting_bytes > 0
         return self._get_due_time((offset + self._code.share_size) / 2 if may_lag else offset)
 
     def _is_free(self, group: _StreamGroup) -> bool:

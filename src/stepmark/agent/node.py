@@ -41,7 +41,7 @@ from stepmark.parts.transfer import Gating, Transfer
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective, Snapshot
 from stepmark.protocol.config import NodeConfig
-from stepmark.protocol.gate import Gate
+from stepmark.protocol.gate import IDLE_BYTES_PER_SECOND, Gate
 from stepmark.protocol.launch import extract_options
 from stepmark.protocol.packing import is_extra_agent
 from stepmark.protocol.progress import Progress
@@ -129,8 +129,9 @@ class AgentNode:
         if upload := self._running.get("upload"):
             self._machine.transferred_bytes = upload.total_bytes
             self._machine.upload_fraction = upload.get_sent_fraction()
-            if progress.activity in ("holding", "throttled") or (permit and permit.hold):
-                upload.bytes_per_second = None  # The ranks wait for its end.
+            is_awaited = permit and (permit.hold or (upload.gating and not permit.gated_seconds))
+            if is_awaited or progress.activity in ("holding", "throttled"):
+                upload.bytes_per_second = None
         if self._machine.directive.has_deadline:
             for task in self._running.keys() & {"upload", "rewrite"}:
                 self._running[task].bytes_per_second = None
@@ -258,8 +259,11 @@ class AgentNode:
         now, limit = time.monotonic(), action.placement.bytes_per_second
         rate = self._pacer.choose_rate(now, action.snapshot, limit)
         permit, times = self._machine.directive.permit, self._machine.get_step_times()
-        if permit and permit.gated_bytes_per_second and times and not action.snapshot.held:
-            return permit.gated_bytes_per_second, Gating(self._gate, now, times.idle_seconds > 0)
+        if permit and (seconds := permit.gated_seconds) and times and not action.snapshot.held:
+            idle_share = times.idle_seconds and times.idle_seconds / times.step_seconds
+            waiting_bytes = max(IDLE_BYTES_PER_SECOND) * idle_share * seconds
+            gating = Gating(self._gate, now, waiting_bytes, seconds)
+            return action.snapshot.buffer_size / seconds, gating
         return rate, None
 
     def _resize_reserve(self, directive: WorkerDirective) -> None:

@@ -40,24 +40,29 @@ class PartUpload:
         """Raises TransferError, or CorruptionError if a byte that it uses is not as sealed."""
         action, snapshot = self.action, self.action.snapshot
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
-        references, shared_digests, shares = [], [], []
+        references, shared_digests, own_shares = [], [], []
         for plan, content in self._locate_contents():
             references.append(SharedReference(plan.content_index, content.extents))
             shared_digests.append(self._compute_content_digest(content, plan.share_size))
             if (index := plan.share_index) is not None:
-                share = self._store_extents(
-                    content.select_range(index * plan.share_size, (index + 1) * plan.share_size),
-                    key._replace(rank=plan.key_number, kind="share"),
-                    plan.delta_base,
-                )
-                shares.append((plan.content_index, index, share))
-        remainder = find_remainder(len(self.part), references)
+                start = index * plan.share_size
+                extents = content.select_range(start, start + plan.share_size)
+                own_shares.append((plan, index, extents))
+        remainder, shares = find_remainder(len(self.part), references), []
+        total_size = sum(extents.size for *_, extents in own_shares) + remainder.size + len(output)
+        for plan, index, extents in own_shares:
+            self._set_schedule_share(extents.size / total_size)
+            share_key = key._replace(rank=plan.key_number, kind="share")
+            share = self._store_extents(extents, share_key, plan.delta_base)
+            shares.append((plan.content_index, index, share))
+        self._set_schedule_share(remainder.size / total_size)
         if is_compressed := bool(references) and remainder.size <= MAX_COMPRESSED_BYTES:
             own = self._store_compressed(remainder, key)
         else:
             own = self._store_extents(remainder, key, action.delta_base)
         segment = None
         if output:
+            self._set_schedule_share(len(output) / total_size)
             output_key = key._replace(kind="output")
             stored = self._upload_object(BlockView(output), output_key, action.seal.output_digest)
             segment = OutputSegment(snapshot.output_offset, len(output), stored)
@@ -75,6 +80,10 @@ class PartUpload:
             shares=tuple(shares),
             is_compressed=is_compressed,
         )
+
+    def _set_schedule_share(self, share: float) -> None:
+        if self.transfer.gating:
+            self.transfer.gating.object_share = share
 
     def _locate_contents(self) -> list[tuple[ContentPlan, ExtentList]]:
         if not (sharing := self.action.sharing) or not sharing.contents:

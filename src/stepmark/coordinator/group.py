@@ -224,15 +224,18 @@ class RankGroup:
         if self.step > self._history.trial_end_step:
             is_due, is_local_due = checkpoints.find_due_levels(now, record)
         is_trial = trial.phase in (TrialPhase.HOLDING, TrialPhase.COMPLETE)
+        is_trial_due = trial.phase is TrialPhase.CHECKPOINT
         checkpoints.advance_attempts(
             now,
             record,
             reports,
             may_start=can_store and trial.phase is not TrialPhase.STEPPING,
-            due=due or is_due or trial.phase is TrialPhase.CHECKPOINT,
+            due=due or is_due or is_trial_due,
             hold=hold or is_trial,
             may_commit=not is_trial,
             is_local_due=is_local_due,
+            # The trial repeats every step since its checkpoint's snapshot.
+            is_awaited=due or (is_trial_due and not checkpoints.has_snapshot()),
         )
 
     def _is_at_milestone(self, report: AgentReport) -> bool:

@@ -39,6 +39,8 @@ class GatedSender(ObjectSender):
         self._gating, self._gate = transfer.gating, transfer.gating.gate
         self._start_time = max(self._start_time, self._gating.due_time)
         self._sizes = {stream: code.get_fragment_size(stream.number) for stream in streams}
+        waiting_bytes = self._gating.waiting_bytes * self._gating.object_share
+        self._may_lag = sum(self._sizes.values()) <= waiting_bytes
         self._parity = {s: deque[memoryview]() for s in streams if code.is_parity(s.number)}
         burst_count = math.ceil(len(streams) / BURST_STREAM_COUNT)
         self._phases = {
@@ -99,8 +101,15 @@ class GatedSender(ObjectSender):
 
     def _get_deadline(self, offset: float) -> float:
         """Return when the chunk at offset is sent even if neither end waits."""
-        may_lag = self._gating.may_lag
-        return self._get_due_time((offset + self._code.share_size) / 2 if may_lag else offset)
+        return self._get_due_time((offset + self._code.share_size) / 2 if self._may_lag else offset)
+
+    def _get_due_time(self, offset: float) -> float:
+        gating, code = self._gating, self._code
+        if not (gating.seconds and self._transfer.bytes_per_second):
+            return super()._get_due_time(offset)
+        stream_share = len(self._streams) / (code.data_count + code.parity_count)
+        seconds = gating.seconds * gating.object_share * stream_share
+        return self._start_time + seconds * offset / code.share_size
 
     def _is_window_full(self) -> bool:
         oldest_time = time.monotonic() - ACKNOWLEDGEMENT_SECONDS

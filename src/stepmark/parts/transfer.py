@@ -17,8 +17,14 @@ class Gating:
     gate: Gate
     due_time: float
     """When the schedule of the next object starts."""
-    may_lag: bool = False
-    """If so, an object uses only waits for half of its time, and then needs twice the rate."""
+    waiting_bytes: float = 0.0
+    """The most that the waits could carry. If the objects fit, each uses only waits for half of its
+    time, and then needs twice the rate. Otherwise a steady rate delays the steps less.
+    """
+    seconds: float = 0.0
+    """If not 0, the schedules of all objects add up to it, whatever the transfer's rate is."""
+    object_share: float = 1.0
+    """The share of seconds and of waiting_bytes that the current object has."""
 
 
 @dataclass

@@ -132,8 +132,13 @@ class Permit(Struct, frozen=True, array_like=True):
     """Stay at the boundary after the snapshot."""
     local: bool = False
     """Keep a snapshot that the job has not requested in memory, and upload nothing."""
-    gated_bytes_per_second: float = 0.0
-    """If not 0, upload while ranks wait, and otherwise only to keep up with this rate."""
+    gated_seconds: float = 0.0
+    """If not 0, upload while ranks wait, and otherwise only to finish within this time.
+
+    If it becomes 0 during the upload, the rest is sent at once.
+    """
+    cost_seconds: float = 0.0
+    """The leader's estimate of a checkpoint's whole delay, or 0 if it has measured none."""
 
 
 class LocalSnapshot(Struct, frozen=True, array_like=True, gc=False):

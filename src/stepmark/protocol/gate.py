@@ -16,6 +16,8 @@ from typing import Self
 from stepmark.protocol.config import GateDescriptors
 from stepmark.system_calls import create_event_file, create_memory_file
 
+IDLE_BYTES_PER_SECOND = (70e6, 140e6, 210e6)
+"""Equally likely rates of a machine's upload while its ranks wait. Its holders must wait too."""
 _SLOT_BYTES = 16
 _EVENT = (1).to_bytes(8, sys.byteorder)
 

@@ -129,7 +129,8 @@ class Snapshots:
         )
         pause_seconds = time.perf_counter() - start_time
         digest_pause_seconds = session.cost.digest_pause_seconds
-        session.cost.add_pause(pause_seconds, overlaps_upload=machine.uploading is not None)
+        permit = session.link.directive.permit
+        session.cost.add_pause(pause_seconds, permit.cost_seconds if permit else 0.0)
         snapshot = Snapshot(
             session.generation,
             action.attempt,

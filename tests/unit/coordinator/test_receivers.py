@@ -45,6 +45,12 @@ def test_machines_receive_in_proportion_to_their_spare_idle_time(machine_count):
         assert counts[machine] == pytest.approx(expected, abs=3)
 
 
+def test_machine_with_a_large_part_needs_its_waits_for_sending():
+    sizes = dict(zip("abcdefg", range(100, 2200, 300), strict=True))
+    weights = compute_receiver_weights(dict.fromkeys(sizes, 0.5), sizes)
+    assert weights["a"] > weights["d"] > weights["e"] and "g" not in weights
+
+
 @pytest.mark.parametrize("idle_seconds", [[0.0] * 19 + [1.0], [0.3] * 19 + [2.0], [0.0] * 20])
 def test_no_disk_gets_more_than_twice_the_mean(idle_seconds):
     weights = compute_receiver_weights({str(i): seconds for i, seconds in enumerate(idle_seconds)})

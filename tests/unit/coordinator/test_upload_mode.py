@@ -5,16 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from stepmark.coordinator.checkpoint.upload_mode import (
-    FIXED_STEP_COUNT,
-    PROBE_PERIOD,
-    SAMPLE_COUNT,
-    LossModel,
-    UploadModes,
-)
+from stepmark.coordinator.checkpoint.measurements import CommitMeasurements
+from stepmark.coordinator.checkpoint.upload_mode import PROBE_PERIOD
+from stepmark.coordinator.checkpoint.upload_model import FIXED_STEP_COUNT, LossModel
+from stepmark.coordinator.checkpoint.upload_samples import SAMPLE_COUNT
 from stepmark.protocol.progress import StepTimes, StepTotals
 
 MAIN_MODEL = LossModel(0.05, 10800.0, None)
+FLEET_MODEL = LossModel(0.6, 3600.0, None, True)
 COMMIT_COUNT = 3 * PROBE_PERIOD
 MAX_PROBE_COUNT = 3
 
@@ -28,27 +26,39 @@ class Job:
     """Of each rank of a machine."""
     paced_costs: tuple = (2.0, 15.0)
     gated_costs: tuple = (0.3, 30.0)
-    rank_bytes: int = 500_000_000
+    work_share: float = 1.0
+    """Of the delay, the part in the mean rank's own work. It waits for others in the rest."""
+    machine_bytes: tuple = (500e6,) * 4
+    pause_seconds: tuple = (0.05,) * 4
     generation: int = 1
     is_held: bool = False
 
     def __post_init__(self):
-        self.modes, self.totals = UploadModes(), StepTotals()
+        self.measurements, self.totals = CommitMeasurements(), StepTotals()
+        self.modes = self.measurements.upload_modes
 
     def run_commits(self, count, model=MAIN_MODEL):
         """Return whether each was gated."""
-        return [self._run_commit(self.modes.choose_gated_rate(model) > 0) for _ in range(count)]
+        return [self.run_commit(self.modes.choose_gated_seconds(model) > 0) for _ in range(count)]
 
-    def _run_commit(self, is_gated):
+    def start_generation(self):
+        self.generation, self.totals = self.generation + 1, StepTotals()
+
+    def run_commit(self, is_gated, was_hurried=False):
         """20 of 100 steps overlap the checkpoint."""
         delay, latency = self.gated_costs if is_gated else self.paced_costs
         idle = min(self.idle_seconds)
         work = self.step_seconds - idle
-        busy = 20, 20 * work + delay, 20 * self.step_seconds + delay
-        cycle = StepTotals(100, 100 * work + delay, 0.0, 100 * idle, 100 * idle, *busy)
+        work_delay = self.work_share * delay
+        busy = 20, 20 * work + work_delay, 20 * self.step_seconds + delay
+        exchange = 100 * idle + delay - work_delay
+        cycle = StepTotals(100, 100 * work + work_delay, 0.0, exchange, 100 * idle, *busy)
         self.totals = self.totals.add_totals(cycle)
-        reports = [self._create_report(m, seconds) for m in "abcd" for seconds in self.idle_seconds]
-        self.modes.add_commit(reports, is_gated, latency)
+        reports = [
+            self._create_report(m, seconds) for m in range(4) for seconds in self.idle_seconds
+        ]
+        self.modes.add_commit(reports, is_gated, (latency, latency), was_hurried)
+        self.measurements.add_snapshots([report.upload for report in reports], latency)
         return is_gated
 
     def _create_report(self, machine, idle_seconds):
@@ -57,17 +67,30 @@ class Job:
             info=SimpleNamespace(machine=machine),
             step_times=StepTimes(work, 0.0, idle_seconds, 30, (work,) * 3, idle_seconds),
             progress=SimpleNamespace(totals=self.totals),
+            is_memory_bounded=False,
             upload=SimpleNamespace(
-                snapshot=SimpleNamespace(generation=self.generation, held=self.is_held),
-                prepared=SimpleNamespace(stored_bytes=self.rank_bytes),
+                snapshot=SimpleNamespace(
+                    generation=self.generation,
+                    held=self.is_held,
+                    cost_seconds=self.pause_seconds[machine],
+                    local_cost_seconds=self.pause_seconds[machine],
+                ),
+                prepared=SimpleNamespace(stored_bytes=self.machine_bytes[machine]),
             ),
         )
 
 
+def create_fleet_job(**settings):
+    """Its largest parts fit into no upload's waits."""
+    sizes = (0.2e9, 1.2e9, 2.2e9, 3.3e9)
+    costs = {"paced_costs": (16.0, 31.0), "gated_costs": (5.0, 60.0), "work_share": 0.2}
+    return Job(2.0, (0.4,), machine_bytes=sizes, **costs | settings)
+
+
 @pytest.mark.parametrize("mean_seconds", [10800.0, 43200.0])
-def test_main_job_is_gated_once_pacing_is_measured(mean_seconds):
+def test_main_job_is_gated_from_its_second_checkpoint(mean_seconds):
     job, model = Job(), LossModel(0.05, mean_seconds, None)
-    assert job.run_commits(SAMPLE_COUNT, model)[0] is False
+    assert job.run_commits(SAMPLE_COUNT, model) == [False] + [True] * (SAMPLE_COUNT - 1)
     assert job.run_commits(COMMIT_COUNT, model).count(False) <= MAX_PROBE_COUNT
 
 
@@ -76,14 +99,19 @@ def test_main_job_is_gated_once_pacing_is_measured(mean_seconds):
     [
         pytest.param({"idle_seconds": (0.0,)}, MAIN_MODEL, id="no_waits"),
         pytest.param({"idle_seconds": (0.0, 0.7)}, MAIN_MODEL, id="one_busy_rank_per_machine"),
-        pytest.param({"paced_costs": (0.0, 15.0)}, MAIN_MODEL, id="free_core"),
-        pytest.param({}, LossModel(0.05, 30.0, None), id="frequent_failures"),
+        pytest.param({"machine_bytes": (1e6,) * 4, "paced_costs": (0, 1)}, MAIN_MODEL, id="small"),
+        pytest.param({}, LossModel(0.05, 20.0, None), id="frequent_failures"),
         pytest.param({}, LossModel(0.05, 10800.0, 10.0), id="short_interval"),
         pytest.param({"step_seconds": 180.0, "idle_seconds": (60.0,)}, MAIN_MODEL, id="long_steps"),
     ],
 )
 def test_job_that_cannot_gain_is_never_gated(settings, model):
     assert not any(Job(**settings).run_commits(COMMIT_COUNT, model))
+
+
+def test_job_with_a_free_core_is_gated_only_until_its_first_upload_has_a_baseline():
+    job = Job(paced_costs=(0.0, 15.0), gated_costs=(0.0, 30.0))
+    assert job.run_commits(COMMIT_COUNT) == [False, True] + [False] * (COMMIT_COUNT - 2)
 
 
 @pytest.mark.parametrize("gated_costs", [(3.0, 30.0), (1.9, 60.0)])
@@ -99,27 +127,74 @@ def test_choice_follows_the_measured_costs_of_gating(gated_costs):
 def test_gated_upload_ends_within_a_fixed_interval():
     job, model = Job(), LossModel(0.05, 10800.0, 40.0)
     job.run_commits(SAMPLE_COUNT, model)
-    assert job.modes.choose_gated_rate(model) * 40.0 > job.rank_bytes
+    assert 0 < job.modes.choose_gated_seconds(model) <= 32 - FIXED_STEP_COUNT * job.step_seconds
 
 
-def test_held_commits_and_the_first_of_a_generation_are_no_measurements():
-    assert not any(Job(is_held=True).run_commits(COMMIT_COUNT))
-    job = Job()
-    for job.generation in range(1, COMMIT_COUNT):
-        assert job.run_commits(1) == [False]
+def test_held_and_hurried_commits_and_the_first_of_a_generation_are_no_measurements():
+    held, hurried, restarted = Job(is_held=True), Job(), Job()
+    for _ in range(SAMPLE_COUNT):
+        held.run_commits(1)
+        hurried.run_commit(is_gated=False, was_hurried=True)
+        restarted.start_generation()
+        restarted.run_commits(1)
+    for job in (held, hurried, restarted):
+        assert job.modes.estimate_delay(is_gated=False) is None
+
+
+def choose_seconds(job, model):
+    job.run_commits(SAMPLE_COUNT, model)
+    return job.modes.choose_gated_seconds(model)
+
+
+def test_parts_that_exceed_the_waits_are_gated_from_the_second_checkpoint():
+    job = create_fleet_job()
+    assert job.run_commits(SAMPLE_COUNT, FLEET_MODEL) == [False] + [True] * (SAMPLE_COUNT - 1)
 
 
 @pytest.mark.parametrize(
-    ("model", "expected_seconds"),
+    "change",
     [
-        pytest.param(MAIN_MODEL, 36.0, id="not_adoptable"),
-        pytest.param(LossModel(0.05, 10800.0, None, True), 48.0, id="adoptable"),
-        pytest.param(LossModel(0.05, 1800.0, None, True), 36.0, id="short_best_interval"),
-        pytest.param(LossModel(0.05, 10800.0, 50.0, True), 40.0, id="fixed_interval"),
+        {"is_adoptable": False},
+        {"seconds_between_machine_losses": 900.0},
+        {"seconds_between_process_failures": 900.0},
+        {"fixed_interval_seconds": 60.0},
     ],
+    ids=lambda change: next(iter(change)),
 )
-def test_slow_ranks_get_more_time_only_if_a_recovery_finishes_the_attempt(model, expected_seconds):
+def test_upload_is_shorter_if_its_latency_costs_more(change):
+    model = FLEET_MODEL._replace(seconds_between_machine_losses=7200.0)
+    seconds = choose_seconds(create_fleet_job(), model._replace(**change))
+    assert 0 < seconds < choose_seconds(create_fleet_job(), model)
+
+
+def test_upload_is_longer_if_bytes_during_steps_cost_more():
+    cheap = create_fleet_job(paced_costs=(8.0, 31.0), gated_costs=(1.0, 40.0))
+    model = FLEET_MODEL._replace(seconds_between_machine_losses=7200.0)
+    assert 0 < choose_seconds(cheap, model) < choose_seconds(create_fleet_job(), model)
+
+
+def test_cost_is_the_delay_of_whole_steps_and_of_the_longest_pauses():
+    job = create_fleet_job(pause_seconds=(0.02, 0.1, 0.2, 0.5))
+    for _ in range(3):
+        job.run_commit(is_gated=False)
+    job.start_generation()
+    job.run_commit(is_gated=False)
+    assert job.measurements.costs == pytest.approx((16.5, 0.5, 31.0))
+
+
+def test_interval_assumes_the_cost_of_the_preferred_mode():
+    job = create_fleet_job()
+    assert job.run_commits(PROBE_PERIOD + 1, FLEET_MODEL)[-1] is False
+    assert job.measurements.costs.checkpoint_seconds == pytest.approx(5.05)
+
+
+@pytest.mark.parametrize("outlier_seconds", [-300.0, 300.0])
+@pytest.mark.parametrize("outlier_index", range(4))
+def test_one_straggler_does_not_decide_the_estimate(outlier_index, outlier_seconds):
     job = Job()
-    job.run_commits(SAMPLE_COUNT, model)
-    upload_seconds = job.rank_bytes / job.modes.choose_gated_rate(model)
-    assert upload_seconds + FIXED_STEP_COUNT * job.step_seconds == pytest.approx(expected_seconds)
+    job.run_commit(is_gated=False, was_hurried=True)
+    for index in range(4):
+        job.paced_costs = (outlier_seconds if index == outlier_index else 2.0, 15.0)
+        job.run_commit(is_gated=False)
+        assert 0 <= job.modes.estimate_delay(is_gated=False) < 8
+    assert job.modes.estimate_delay(is_gated=False) == pytest.approx(2.0)

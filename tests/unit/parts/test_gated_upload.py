@@ -116,7 +116,7 @@ def test_ranks_that_never_wait_upload_at_the_minimum_rate(upload):
 
 
 def test_sender_gets_credits_from_holders_in_their_guards(upload):
-    upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, may_lag=True))
+    upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, waiting_bytes=1e12))
     for gate in upload.gates:
         gate.close_between(time.monotonic(), math.inf)
     upload.start()
@@ -135,11 +135,14 @@ def test_rank_that_begins_to_wait_within_its_guard_wakes_the_pollers():
 
 @pytest.mark.parametrize("may_lag", [False, True])
 @pytest.mark.parametrize("bytes_per_second", [1e5, 1e6, 1e7])
+@pytest.mark.parametrize("has_duration", [False, True])
 def test_upload_behind_closed_gates_keeps_its_schedule(
-    upload, monkeypatch, bytes_per_second, may_lag
+    upload, monkeypatch, bytes_per_second, may_lag, has_duration
 ):
     clock = SimpleNamespace(now=0.0, start_time=0.0, monotonic=lambda: clock.now)
-    upload.transfer.gating.may_lag = may_lag
+    gating, total_bytes = upload.transfer.gating, 5 * FRAGMENT_BYTES
+    gating.object_share, gating.waiting_bytes = 0.5, (2.1 if may_lag else 1.9) * total_bytes
+    gating.seconds = has_duration * 2 * total_bytes / bytes_per_second
 
     class SimulatedPoller(GatePoller):
         def wait_for_event(self, timeout_seconds):
@@ -151,7 +154,8 @@ def test_upload_behind_closed_gates_keeps_its_schedule(
     monkeypatch.setattr(streams, "time", clock)
     monkeypatch.setattr(gated_sender, "time", clock)
     monkeypatch.setattr(gated_sender, "GatePoller", SimulatedPoller)
-    upload.transfer.gating.due_time, upload.transfer.bytes_per_second = 0.0, bytes_per_second
+    gating.due_time = 0.0
+    upload.transfer.bytes_per_second = 1.0 if has_duration else bytes_per_second
     upload.start(range(6))
     upload.check_result()
     assert 0.8 < clock.now * bytes_per_second / upload.transfer.total_bytes <= 1
@@ -230,7 +234,7 @@ def test_sender_in_its_guard_keeps_few_chunks_in_transit(upload, monkeypatch):
         send_chunk(sender, stream, is_free)
 
     monkeypatch.setattr(gated_sender.GatedSender, "_send_chunk", send_counted_chunk)
-    upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, may_lag=True))
+    upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, waiting_bytes=1e12))
     upload.gate.close_between(time.monotonic(), math.inf)
     upload.start()
     upload.check_result()

@@ -4,11 +4,11 @@ import statistics
 from collections.abc import Iterable, Set
 
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.measurements import estimate_snapshot_costs
 from stepmark.coordinator.checkpoint.non_finite import keep_finite_checkpoints
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import append_checkpoint
 from stepmark.coordinator.checkpoint.sharing import SharingPlanner, collect_shares, matches_shares
-from stepmark.coordinator.checkpoint.upload_mode import MAX_GATED_SECONDS
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import may_accept_lost_output
 from stepmark.errors import CorruptionError, MismatchError
@@ -46,7 +46,10 @@ class CheckpointAttempt:
         self.is_local = False
         """Unless the job requested the snapshot, the attempt ends once every rank has sealed it."""
         self.sharing = SharingPlanner()
-        self.gated_bytes_per_second = 0.0
+        self.gated_seconds = 0.0
+        """An upload that is ahead of its schedule may pause until this time has passed."""
+        self.was_hurried = False
+        """Whether its gating has ended after the snapshot."""
         self.rewritten_keys: Set[ObjectKey] = frozenset()
         """Of the objects that an adoption has stored again for this attempt."""
         self._durable_times: dict[int, float] = {}
@@ -57,10 +60,11 @@ class CheckpointAttempt:
         self._progress: tuple[int, ...] = ()
         self._progress_time = 0.0
 
-    def enable_gating(self, bytes_per_second: float) -> None:
-        """An upload that is ahead of its schedule may pause until the schedule ends."""
-        self._timeout += MAX_GATED_SECONDS
-        self.gated_bytes_per_second = bytes_per_second
+    def end_gating(self) -> None:
+        """The timeout starts again, because the upload may have paused for longer."""
+        if self.gated_seconds:
+            self.gated_seconds, self._progress = 0.0, ()
+            self.was_hurried = self.snapshot_time is not None
 
     def prepare_commit(
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
@@ -154,31 +158,38 @@ class CheckpointAttempt:
 
     def compute_snapshot_metrics(self) -> dict[str, float]:
         snapshots = [upload.snapshot for upload in self.uploads]
+        costs = estimate_snapshot_costs(self.uploads)
         return {
             "pause_seconds": statistics.median(s.pause_seconds for s in snapshots),
             "max_pause_seconds": max(s.pause_seconds for s in snapshots),
             "digest_pause_seconds": statistics.median(s.digest_pause_seconds for s in snapshots),
             "max_digest_pause_seconds": max(s.digest_pause_seconds for s in snapshots),
-            "checkpoint_cost_seconds": statistics.median(s.cost_seconds for s in snapshots),
-            "snapshot_cost_seconds": statistics.median(s.local_cost_seconds for s in snapshots),
+            "checkpoint_cost_seconds": costs.checkpoint_seconds,
+            "snapshot_cost_seconds": costs.snapshot_seconds,
         }
 
-    def describe_commit(self, now: float) -> dict[str, float]:
+    def measure_latencies(self, now: float) -> tuple[float, float]:
+        """Return the seconds from the snapshot until now, and until the mean part was durable."""
         assert self.snapshot_time is not None
+        durable_times = (self._durable_times.get(rank, now) for rank in range(len(self.uploads)))
+        return now - self.snapshot_time, statistics.fmean(durable_times) - self.snapshot_time
+
+    def describe_commit(self, now: float) -> dict[str, float]:
         prepared = [upload.prepared for upload in self.uploads if upload.prepared]
         first = self.uploads[0].snapshot
-        durable_times = (self._durable_times.get(rank, now) for rank in range(len(self.uploads)))
+        latency_seconds, durable_seconds = self.measure_latencies(now)
         return {
             "step": first.step,
             "attempt": self.number,
             "held": first.held,
-            "commit_latency_seconds": now - self.snapshot_time,
-            "mean_part_durable_seconds": statistics.fmean(durable_times) - self.snapshot_time,
+            "commit_latency_seconds": latency_seconds,
+            "mean_part_durable_seconds": durable_seconds,
             **self.compute_snapshot_metrics(),
             "part_bytes": sum(upload.snapshot.part_size for upload in self.uploads),
             "sent_bytes": sum(part.sent_bytes for part in prepared),
             "stored_bytes": sum(part.stored_bytes for part in prepared),
             "gated_bytes": sum(part.gated_bytes for part in prepared),
+            "gated_seconds": self.gated_seconds,
         }
 
     def log_commit(self, now: float, **fields: float) -> dict[str, float]:
@@ -289,6 +300,7 @@ class CheckpointAttempt:
                 self._durable_times[rank] = now
         if len(sealed) == len(reports) and not self.is_local and not self.sharing.is_complete:
             self.sharing.update_plan(list(sealed.values()))
+        timeout = self._timeout + self.gated_seconds * (not self.is_local)
         missing_ranks = [rank for rank in range(len(reports)) if rank not in prepared]
         progress = (started_count, len(prepared), transferred_bytes, self.sharing.round_count)
         if not missing_ranks:
@@ -300,11 +312,11 @@ class CheckpointAttempt:
             started_count and any(map(self._is_before_snapshot, reports))
         ):
             self._progress, self._progress_time = progress, now
-        elif started_count and now - self._progress_time > self._timeout:
+        elif started_count and now - self._progress_time > timeout:
             waiting = {r for r, upload in sealed.items() if self.sharing.is_waiting(r, upload)}
             missing_ranks = [rank for rank in missing_ranks if rank not in waiting]
             raise AttemptFailed(
-                f"no progress for {self._timeout:g} s; missing ranks: {join_names(missing_ranks)}"
+                f"no progress for {timeout:g} s; missing ranks: {join_names(missing_ranks)}"
             )
 
 

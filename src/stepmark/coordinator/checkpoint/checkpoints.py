@@ -17,11 +17,11 @@ from stepmark.coordinator.checkpoint.intervals import (
     Intervals,
     choose_intervals,
     estimate_machine_loss_share,
-    estimate_seconds_between_failures,
+    estimate_mean_gap,
 )
 from stepmark.coordinator.checkpoint.open_attempt import OpenAttempt, describe_open_attempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
-from stepmark.coordinator.checkpoint.upload_mode import LossModel
+from stepmark.coordinator.checkpoint.upload_model import LossModel
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.launch_state import MilestoneRetry
 from stepmark.protocol.agent import AgentReport, Permit, Snapshot
@@ -58,6 +58,8 @@ class Checkpoints(Committer):
         self._proposed_reports: list[AgentReport] = []
         self._request_interval_seconds: float | None = None
         self._measurements = context.measurements
+        self._cost_seconds = 0.0
+        """The estimate of C for the open attempt's upload mode."""
         self._is_retry_due = self._was_hold_aborted = False
         self._retry_time = now + self._get_retry_delay() * bool(self._abort_count)
         self._hold_time: float | None = None
@@ -124,7 +126,9 @@ class Checkpoints(Committer):
         hold: bool,
         may_commit: bool = True,
         is_local_due: bool = False,
+        is_awaited: bool = False,
     ) -> None:
+        """With is_awaited, the open attempt is not gated, or no longer."""
         is_local_due &= self._next_attempt is None  # That attempt takes the snapshot that is due.
         self._advance_next_attempt(now, reports)
         if self._is_proposed() or (self.committed and self.committed.held):
@@ -135,6 +139,8 @@ class Checkpoints(Committer):
             attempt = self.attempt = self._next_attempt or self._create_attempt(self._get_timeout())
             self.permit, self._next_attempt = self.get_next_permit(), None
             self._plan_gating(attempt, record)
+        if is_awaited or hold or (self._next_attempt and not self._next_attempt.is_local):
+            self._end_gating(attempt)
         if self._is_reference_overdue(now, reports, hold):
             self.skip_reference_digests()
         permit, may_overlap = self.permit, is_local_due and not (due or hold)
@@ -156,8 +162,9 @@ class Checkpoints(Committer):
             due |= attempt.is_local
         else:  # A hold is too late for this snapshot, but it ends the pacing of the uploads.
             due, hold = permit.due, permit.hold or hold
-        rate = attempt.gated_bytes_per_second
-        self.permit = Permit(attempt.number, due, hold, attempt.is_local, rate)
+        self.permit = Permit(
+            attempt.number, due, hold, attempt.is_local, attempt.gated_seconds, self._cost_seconds
+        )
 
     def update_record(
         self, now: float, record: ControlRecord, reports: list[AgentReport], storage: StorageMap
@@ -179,15 +186,16 @@ class Checkpoints(Committer):
 
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
         assert attempt.snapshot_time is not None
-        metrics = attempt.log_commit(now, slow_machine_count=len(self._measurements.slow_machines))
-        self._measurements.add_snapshots(attempt.uploads, metrics, now - attempt.snapshot_time)
-        # With local snapshots, a recovery finishes the attempt if the lost rank's part is durable.
-        is_adoptable = self._context.config.uses_local_snapshots
-        self._measurements.upload_modes.add_commit(
-            self._proposed_reports,
-            attempt.gated_bytes_per_second > 0,
-            metrics["mean_part_durable_seconds" if is_adoptable else "commit_latency_seconds"],
+        measurements, is_gated = self._measurements, attempt.gated_seconds > 0
+        latencies = attempt.measure_latencies(now)
+        measurements.upload_modes.add_commit(
+            self._proposed_reports, is_gated, latencies, attempt.was_hurried
         )
+        measurements.add_snapshots(attempt.uploads, commit_seconds=latencies[0])
+        fields: dict[str, float] = {"slow_machine_count": len(measurements.slow_machines)}
+        if cost := measurements.estimate_checkpoint_seconds(is_gated):
+            fields["checkpoint_cost_seconds"] = cost
+        measurements.gauges.update(attempt.log_commit(now, **fields))
         is_requested = self.committed and self.permit and not self.permit.due
         interval_seconds = attempt.snapshot_time - self.boundary_time
         self._request_interval_seconds = interval_seconds if is_requested else None
@@ -198,24 +206,39 @@ class Checkpoints(Committer):
 
     def _plan_gating(self, attempt: CheckpointAttempt, record: ControlRecord) -> None:
         """The retry of an aborted attempt is late already, and a given rate is a limit."""
+        measurements = self._measurements
+        if not (self._abort_count or self._context.config.upload_bytes_per_second):
+            model = self._create_loss_model(record)
+            attempt.gated_seconds = measurements.upload_modes.choose_gated_seconds(model)
+            measurements.update_costs()
+        self._select_mode(is_gated=attempt.gated_seconds > 0)
+
+    def _end_gating(self, attempt: CheckpointAttempt) -> None:
+        if attempt.gated_seconds and attempt.snapshot_time is None:
+            self._select_mode(is_gated=False)
+        attempt.end_gating()
+
+    def _select_mode(self, is_gated: bool) -> None:
+        self._measurements.select_receiver_weights(is_gated)
+        self._cost_seconds = self._measurements.estimate_checkpoint_seconds(is_gated)
+
+    def _create_loss_model(self, record: ControlRecord) -> LossModel:
         config, modes = self._context.config, self._measurements.upload_modes
-        self._measurements.select_receiver_weights(is_gated=False)
-        if self._abort_count or config.upload_bytes_per_second:
-            return
         interval_seconds = (
             (config.checkpoint_steps or 0) * modes.step_seconds
             or config.checkpoint_seconds
             or self._request_interval_seconds
         )
-        observed_seconds = estimate_seconds_between_failures(record.diagnostics.failure_log)
-        mean_seconds = min(config.seconds_between_failures, observed_seconds)
+        mean_seconds = estimate_mean_gap(config, record.diagnostics.failure_log)
+        process_seconds = math.inf
         if self.get_intervals(record).snapshot_seconds:
-            mean_seconds /= estimate_machine_loss_share(record)
+            share = estimate_machine_loss_share(record)
+            process_seconds = mean_seconds / (1 - share) if modes.is_memory_bounded else math.inf
+            mean_seconds /= share
         cost = self._measurements.costs.snapshot_seconds
-        model = LossModel(cost, mean_seconds, interval_seconds, config.uses_local_snapshots)
-        if rate := modes.choose_gated_rate(model):
-            attempt.enable_gating(rate)
-            self._measurements.select_receiver_weights(is_gated=True)
+        return LossModel(
+            cost, mean_seconds, interval_seconds, config.uses_local_snapshots, process_seconds
+        )
 
     def _is_reference_overdue(self, now: float, reports: list[AgentReport], hold: bool) -> bool:
         """A held snapshot ends the generation even if hold has been withdrawn since."""
@@ -264,7 +287,8 @@ class Checkpoints(Committer):
     def _complete_local_attempt(self, attempt: CheckpointAttempt) -> None:
         metrics, step = attempt.compute_snapshot_metrics(), attempt.uploads[0].snapshot.step
         self._retain_set(attempt, step)
-        self._measurements.add_snapshots(attempt.uploads, metrics)
+        self._measurements.add_snapshots(attempt.uploads)
+        self._measurements.gauges.update(metrics)
         now = self._context.clock.get_monotonic_time()
         self._context.log_event(
             "snapshot",

@@ -2,21 +2,26 @@
 
 import bisect
 import itertools
-import statistics
 from collections.abc import Iterator, Mapping, Sequence
 
 from stepmark.quorum.messages import StorageReport
 
 SENDING_SHARE = 0.7
-"""A machine needs this share of the mean idle time for its own upload."""
+"""A machine with the mean bytes needs this share of the mean idle time for its own upload."""
 MAX_WEIGHT_RATIO = 2.0
 """Bounds a machine's share of the fragments, which its disk must hold."""
 
 
-def compute_receiver_weights(idle_seconds: Mapping[str, float]) -> dict[str, float]:
-    """Leave out the machines that have no time to receive."""
-    reserved_seconds = SENDING_SHARE * statistics.fmean(idle_seconds.values())
-    weights = {m: s - reserved_seconds for m, s in idle_seconds.items() if s > reserved_seconds}
+def compute_receiver_weights(
+    idle_seconds: Mapping[str, float], sent_bytes: Mapping[str, int] | None = None
+) -> dict[str, float]:
+    """Leave out the machines that have no time to receive. By default, all send equally."""
+    sizes = (
+        sent_bytes if sent_bytes and any(sent_bytes.values()) else dict.fromkeys(idle_seconds, 1)
+    )
+    seconds_per_byte = SENDING_SHARE * sum(idle_seconds.values()) / sum(sizes.values())
+    free_seconds = {m: seconds - seconds_per_byte * sizes[m] for m, seconds in idle_seconds.items()}
+    weights = {machine: seconds for machine, seconds in free_seconds.items() if seconds > 0}
     # The largest limit that is at most MAX_WEIGHT_RATIO times the mean of the limited weights.
     ordered, total = sorted(weights.values()), 0.0
     limit = 0.0
@@ -27,7 +32,7 @@ def compute_receiver_weights(idle_seconds: Mapping[str, float]) -> dict[str, flo
             limit = weight
         total += weight
     if not limit:
-        machines = sorted(idle_seconds, key=idle_seconds.__getitem__)
+        machines = sorted(free_seconds, key=free_seconds.__getitem__)
         return dict.fromkeys(machines[int(len(machines) * (1 - 1 / MAX_WEIGHT_RATIO)) :], 1.0)
     return {machine: min(limit, weight) for machine, weight in weights.items()}
 

@@ -1,147 +1,129 @@
-"""Chooses between paced and gated uploads from their measured costs.
+"""Chooses between paced and gated uploads, and the duration of a gated one.
 
-A gated upload delays the steps less, but commits later. See journal/gated-uploads.md.
+A gated upload delays the steps less, but commits later. See journal/gated-duration.md.
 """
 
-import math
 import statistics
-from collections import deque
 from collections.abc import Sequence
-from typing import NamedTuple
 
-from stepmark.coordinator.checkpoint.intervals import LATENCY_FACTOR
 from stepmark.coordinator.checkpoint.receivers import compute_receiver_weights
+from stepmark.coordinator.checkpoint.upload_model import (
+    LossModel,
+    MachineLoad,
+    UploadCosts,
+    UploadModel,
+)
+from stepmark.coordinator.checkpoint.upload_samples import UploadSamples, create_sample
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import StepTotals
 
-IDLE_BYTES_PER_SECOND = 150e6
-"""What a machine both sends and receives in each second that its rank waits."""
-BASE_GATED_SECONDS = 36.0
-"""Between 30 and 45 s, the longer rollback and the shorter delay of the steps about cancel."""
-MAX_GATED_SECONDS = 48.0
-"""If a recovery finishes the attempt, the slowest ranks add little to the mean rollback."""
-MAX_DURATION_RATIO = 4
-"""The slowest rank gets at most this multiple of the time that the median rank needs."""
-FIXED_STEP_COUNT = 2
-"""The steps of a gated commit apart from its upload: the seal, the first wait and the read-back."""
-INTERVAL_SHARE = 0.8
-"""Of a fixed interval, so that no checkpoint is skipped."""
-EXPECTED_DELAY_SHARE = 0.25
-"""Until it is measured, a gated upload's delay is taken to be this share of a paced one's."""
-SAMPLE_COUNT = 8
-MINIMUM_SAMPLE_COUNT = 4
+DURATION_RATIO = 1.2
+"""Between two durations that are compared."""
+MAX_DELAY_SHARE = 0.9
+"""A gated upload that is predicted to keep more of a paced one's delay is not tried."""
+MAX_WORK_DELAY_RATIO = 6
+"""Paced uploads have delayed jobs by 2 to 5 times the delay of their mean rank."""
 PROBE_PERIOD = 32
-
-
-class _Sample(NamedTuple):
-    work_delay_seconds: float
-    """Of the mean rank outside collectives: a lower bound of the job's delay, with less noise."""
-    step_delay_seconds: float
-    latency_seconds: float
-    """From the snapshot until the loss of a random machine no longer discards it."""
-
-
-class LossModel(NamedTuple):
-    snapshot_seconds: float
-    seconds_between_machine_losses: float
-    fixed_interval_seconds: float | None
-    is_adoptable: bool = False
-    """Whether a recovery finishes the attempt once the lost rank's part is durable."""
-
-    def get_max_latency_seconds(self, delay_seconds: float) -> float:
-        """It exceeds BASE_GATED_SECONDS only if that keeps no checkpoints further apart."""
-        cost = self.snapshot_seconds + delay_seconds
-        free_seconds = math.sqrt(2 * cost * self.seconds_between_machine_losses) / LATENCY_FACTOR
-        limit = min(MAX_GATED_SECONDS, max(BASE_GATED_SECONDS, free_seconds * self.is_adoptable))
-        interval = min(
-            self.fixed_interval_seconds or math.inf, self.seconds_between_machine_losses / 2
-        )
-        return min(limit, INTERVAL_SHARE * interval)
-
-    def compute_lost_fraction(self, delay_seconds: float, latency_seconds: float) -> float:
-        cost, mean_seconds = (
-            self.snapshot_seconds + delay_seconds,
-            self.seconds_between_machine_losses,
-        )
-        if self.fixed_interval_seconds:
-            return cost / self.fixed_interval_seconds + latency_seconds / mean_seconds
-        return math.sqrt(2 * cost / mean_seconds) + latency_seconds / mean_seconds
 
 
 class UploadModes:
     def __init__(self) -> None:
-        self._samples = {
-            is_gated: deque[_Sample](maxlen=SAMPLE_COUNT) for is_gated in (False, True)
-        }
-        self._generation, self._totals = 0, StepTotals()
         self.receiver_weights: dict[str, float] = {}
-        self._commit_count = self._rank_bytes = 0
-        self.step_seconds = self._idle_seconds = 0.0
+        self.step_seconds = 0.0
+        self.is_memory_bounded = False
+        """Whether some rank has no buffer for a local snapshot during an upload."""
+        self.prefers_gating = False
+        """The result of the last choice, unless that was a probe of the other mode."""
+        self._paced, self._gated = UploadSamples(), UploadSamples()
+        self._model: UploadModel | None = None
+        self._gated_prior_seconds = 0.0
+        self._generation, self._totals = 0, StepTotals()
+        self._unmatched_cycle: StepTotals | None = None
+        """With a paced upload that had no usable quiet steps before it."""
+        self._commit_count = 0
 
     def add_commit(
-        self, reports: Sequence[AgentReport], is_gated: bool, latency_seconds: float
+        self,
+        reports: Sequence[AgentReport],
+        is_gated: bool,
+        latencies: tuple[float, float],
+        was_hurried: bool = False,
     ) -> None:
         """reports are those of the ranks, from just before the commit."""
-        if times := [(r.info.machine, r.step_times) for r in reports if r.step_times]:
-            self.step_seconds = statistics.median(entry.step_seconds for _, entry in times)
-            idle_seconds: dict[str, float] = {}
-            for machine, entry in times:  # A gate is open only while all of its ranks wait.
-                idle_seconds[machine] = min(entry.idle_seconds, idle_seconds.get(machine, math.inf))
-            self._idle_seconds = statistics.median(idle_seconds.values())
-            self.receiver_weights = compute_receiver_weights(idle_seconds)
-        uploads = [report.upload for report in reports if report.upload]
-        self._rank_bytes = max(
-            upload.prepared.stored_bytes if upload.prepared else 0 for upload in uploads
-        )
-        snapshot, earlier = uploads[0].snapshot, self._totals
-        self._totals = StepTotals(
-            *map(sum, zip(*(r.progress.totals for r in reports), strict=True))
-        )
-        # A generation's first steps are slow for other reasons, such as page faults.
-        if snapshot.generation == self._generation and not snapshot.held:
-            cycle = self._totals.subtract_totals(earlier)
-            if min(cycle.step_count - cycle.busy_step_count, cycle.busy_step_count) >= len(reports):
-                self._samples[is_gated].append(_create_sample(cycle, len(reports), latency_seconds))
-        self._generation = snapshot.generation
+        self._update_model(reports)
+        snapshot = next(report.upload.snapshot for report in reports if report.upload)
+        is_first = snapshot.generation != self._generation
+        totals = StepTotals(*map(sum, zip(*(r.progress.totals for r in reports), strict=True)))
+        cycle = totals if is_first else totals.subtract_totals(self._totals)
+        unmatched, self._unmatched_cycle = self._unmatched_cycle, None
+        self._generation, self._totals = snapshot.generation, totals
         self._commit_count += 1
+        if unmatched and not is_first and (sample := create_sample(unmatched, cycle, len(reports))):
+            self._paced.delays.append(sample)
+        if snapshot.held or was_hurried:
+            return
+        samples = self._gated if is_gated else self._paced
+        samples.latencies.append(latencies)
+        # A generation's first steps are slow for other reasons, such as page faults.
+        if not is_first and (sample := create_sample(cycle, cycle, len(reports))):
+            samples.delays.append(sample)
+        elif not (is_gated or samples.delays):
+            self._unmatched_cycle = cycle
 
-    def choose_gated_rate(self, model: LossModel) -> float:
-        """Return the least mean bytes per second of the next upload, or 0 if it is not gated."""
-        if not (self.step_seconds and self._rank_bytes and self._samples[False]):
+    def estimate_delay(self, is_gated: bool) -> float | None:
+        """Return the seconds that such an upload delays the job, or None before any sample."""
+        if not (self._paced.delays or self._gated.delays):
+            return None
+        if is_gated:
+            return self._gated.estimate_delay(self._gated_prior_seconds)
+        return self._paced.estimate_delay(self._get_paced_prior())
+
+    def choose_gated_seconds(self, loss: LossModel) -> float:
+        """Return the longest duration of the next upload, or 0 if it is not gated."""
+        self.prefers_gating = False
+        if (model := self._model) is None or not model.paced_delay_seconds:
             return 0.0
-        idle_rate = IDLE_BYTES_PER_SECOND * self._idle_seconds / self.step_seconds
-        fixed_seconds = FIXED_STEP_COUNT * self.step_seconds
-        paced = _estimate_costs(self._samples[False])
-        measured = _estimate_costs(self._samples[True]) if self._samples[True] else None
-        delay_seconds = measured[0] if measured else EXPECTED_DELAY_SHARE * paced[0]
-        max_seconds = model.get_max_latency_seconds(delay_seconds) - fixed_seconds
-        if idle_rate * max_seconds < self._rank_bytes:
+        paced_prior = UploadCosts(self._get_paced_prior(), model.fixed_seconds, model.fixed_seconds)
+        paced = self._paced.estimate_costs(paced_prior)
+        factor = paced.delay_seconds / model.paced_delay_seconds
+        predictions, seconds = {}, loss.get_max_latency_seconds() - model.fixed_seconds
+        while seconds >= model.fixed_seconds:
+            predictions[seconds] = model.predict_gated_costs(seconds, factor)
+            seconds /= DURATION_RATIO
+        fractions = {s: loss.compute_lost_fraction(costs) for s, costs in predictions.items()}
+        if not fractions:
             return 0.0
-        upload_seconds = min(max_seconds, MAX_DURATION_RATIO * self._rank_bytes / idle_rate)
-        latency_seconds = upload_seconds + fixed_seconds
-        gated = measured or (delay_seconds, latency_seconds)
-        paced_fraction = model.compute_lost_fraction(*paced)
-        is_better = model.compute_lost_fraction(*gated) < paced_fraction
-        may_gain = is_better or model.compute_lost_fraction(0.0, latency_seconds) < paced_fraction
+        seconds = min(fractions, key=lambda seconds: (fractions[seconds], seconds))
+        predicted, paced_fraction = predictions[seconds], loss.compute_lost_fraction(paced)
+        self._gated_prior_seconds = predicted.delay_seconds
+        if predicted.delay_seconds >= MAX_DELAY_SHARE * paced.delay_seconds:
+            return 0.0
+        gated = self._gated.estimate_costs(predicted)
+        self.prefers_gating = loss.compute_lost_fraction(gated) < paced_fraction
+        may_gain = self.prefers_gating or fractions[seconds] < paced_fraction
         is_probe = may_gain and self._commit_count % PROBE_PERIOD == 0
-        return self._rank_bytes / upload_seconds if is_better != is_probe else 0.0
+        return seconds if self.prefers_gating != is_probe else 0.0
 
+    def _get_paced_prior(self) -> float:
+        """With a free core, one sample of the mean rank's work shows that the model is too high."""
+        seconds = self._model.paced_delay_seconds if self._model else 0.0
+        if self._paced.delays:
+            return min(seconds, MAX_WORK_DELAY_RATIO * self._paced.estimate_work_delay())
+        return seconds
 
-def _create_sample(cycle: StepTotals, rank_count: int, latency_seconds: float) -> _Sample:
-    """Compare the steps that overlapped a checkpoint with the quiet ones before them."""
-    ratio = cycle.busy_step_count / (cycle.step_count - cycle.busy_step_count)
-
-    def compute_delay(seconds: float, busy_seconds: float) -> float:
-        return (busy_seconds - ratio * (seconds - busy_seconds)) / rank_count
-
-    return _Sample(
-        compute_delay(cycle.work_seconds, cycle.busy_work_seconds),
-        compute_delay(cycle.work_seconds + cycle.exchange_seconds, cycle.busy_step_seconds),
-        latency_seconds,
-    )
-
-
-def _estimate_costs(samples: Sequence[_Sample]) -> tuple[float, float]:
-    """Return the delay and the commit latency. A slow machine can add seconds to one sample."""
-    work_delay, step_delay, latency = map(statistics.median, zip(*samples, strict=True))
-    return max(0.0, work_delay, step_delay * (len(samples) >= MINIMUM_SAMPLE_COUNT)), latency
+    def _update_model(self, reports: Sequence[AgentReport]) -> None:
+        self.is_memory_bounded = any(report.is_memory_bounded for report in reports)
+        idle_seconds: dict[str, float] = {}
+        sizes: dict[str, int] = {}
+        step_seconds = []
+        for report in reports:
+            if (times := report.step_times) and report.upload and report.upload.prepared:
+                machine, seconds = report.info.machine, times.idle_seconds
+                # A gate is open only while all ranks of its machine wait.
+                idle_seconds[machine] = min(seconds, idle_seconds.get(machine, seconds))
+                sizes[machine] = sizes.get(machine, 0) + report.upload.prepared.stored_bytes
+                step_seconds.append(times.step_seconds)
+        if step_seconds and (median := statistics.median(step_seconds)):
+            loads = (MachineLoad(size, idle_seconds[m] / median) for m, size in sizes.items())
+            self.step_seconds, self._model = median, UploadModel(loads, median)
+            self.receiver_weights = compute_receiver_weights(idle_seconds, sizes)

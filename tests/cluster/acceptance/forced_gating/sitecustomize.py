@@ -1,4 +1,4 @@
-"""On PYTHONPATH, gates every upload, at a minimum rate at which none would ever end.
+"""On PYTHONPATH, gates every upload, with a deadline that none would ever reach.
 
 The leader's own choice follows measured times, which depend on the load.
 """
@@ -17,4 +17,4 @@ if "stepmark.launch.node_main" in sys.orig_argv:
         check_cancelled(transfer, *arguments)
 
     Transfer.check_cancelled = report_gated_bytes
-    UploadModes.choose_gated_rate = lambda *_: 1.0
+    UploadModes.choose_gated_seconds = lambda *_: 1e7

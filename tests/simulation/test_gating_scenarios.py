@@ -1,0 +1,51 @@
+"""A gated upload may pause for minutes, unless something waits for its commit."""
+
+import pytest
+
+from stepmark.coordinator.checkpoint.upload_mode import UploadModes
+from stepmark.protocol.control import Command
+from tests.simulation.scenario_steps import find_agent, start_cluster
+
+GATED_SECONDS = 200.0
+
+
+def start_job(monkeypatch, **options):
+    monkeypatch.setattr(UploadModes, "choose_gated_seconds", lambda *_: GATED_SECONDS)
+    cluster = start_cluster(step_count=100_000, options=options)
+    agent = find_agent(cluster, 0)
+    agent.transfers.upload_seconds = 1e6
+    return cluster, agent
+
+
+def start_paused_upload(monkeypatch):
+    """Return the cluster and an agent whose upload has made no progress for 100 s."""
+    cluster, agent = start_job(monkeypatch, checkpoint_steps=None, checkpoint_seconds=1.0)
+    cluster.run_for(100)
+    assert agent.machine.buffers.running_upload and not cluster.list_events("abort")
+    assert agent.machine.directive.permit.gated_seconds == GATED_SECONDS
+    return cluster, agent
+
+
+def test_upload_without_progress_is_aborted_after_its_schedule(monkeypatch):
+    cluster, _ = start_paused_upload(monkeypatch)
+    cluster.run_until(lambda: cluster.list_events("abort"), timeout=GATED_SECONDS)
+
+
+def test_requested_snapshot_ends_the_gating_of_the_previous_one(monkeypatch):
+    cluster, agent = start_job(monkeypatch, checkpoint_steps=50, snapshot_seconds=0.1)
+    cluster.run_until(lambda: agent.machine.buffers.running_upload)
+    attempt = agent.machine.directive.permit.attempt
+    assert agent.machine.directive.permit.gated_seconds == GATED_SECONDS
+    cluster.run_until(lambda: not agent.machine.directive.permit.gated_seconds)
+    assert agent.machine.directive.permit.attempt == attempt
+
+
+@pytest.mark.parametrize("action", ["checkpoint", "stop"])
+def test_command_ends_the_gating_and_restarts_the_timeout(monkeypatch, action):
+    cluster, agent = start_paused_upload(monkeypatch)
+    attempt = agent.machine.directive.permit.attempt
+    cluster.send_command(Command(action, step=cluster.get_committed_step() + 1))
+    cluster.run_for(1)
+    permit = agent.machine.directive.permit
+    assert (permit.attempt, permit.gated_seconds) == (attempt, 0)
+    cluster.run_until(lambda: cluster.list_events("abort"), timeout=30)
