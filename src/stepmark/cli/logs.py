@@ -2,9 +2,10 @@
 
 import datetime
 import sys
+from contextlib import closing
+from functools import lru_cache
 from typing import Annotated
 
-import msgspec
 from typer import Option
 
 from stepmark.cli.display import escape_controls
@@ -12,8 +13,10 @@ from stepmark.cli.inspect import JsonFlag
 from stepmark.cli.options import open_job_or_archive, use_options
 from stepmark.errors import redact_credentials
 from stepmark.parts.archive import open_archive
+from stepmark.protocol.logs import LogEntry
 from stepmark.reader.job import Job
-from stepmark.reader.logs import archive_logs, read_logs
+from stepmark.reader.log_merge import SortedLogs
+from stepmark.reader.logs import archive_logs, collect_logs
 from stepmark.reader.retention import keep_readable
 
 
@@ -27,22 +30,36 @@ def show_logs(
     ] = None,
 ) -> None:
     """Print what the ranks have printed on any machine, with steps and times."""
-    with keep_readable(job):
-        entries = read_logs(job, rank)
-    if copy_to:
-        (archive := open_archive(copy_to)).read_newest_record()  # Refuses any other directory.
-        archive_logs(entries, archive.directory)
-        print(escape_controls(f"copied the logs to {redact_credentials(copy_to)}"))
-        return
-    for entry in entries:
-        if as_json:
-            sys.stdout.buffer.write(msgspec.json.encode(entry) + b"\n")
-            continue
-        moment = datetime.datetime.fromtimestamp(entry.unix_time, datetime.UTC)
-        step = "set-up" if entry.step is None else f"step {entry.step}"
-        prefix = (
-            f"{moment:%FT%T.%f}"[:-3] + f"Z rank {entry.rank} generation {entry.generation} {step}"
-        )
-        for line in entry.text.removesuffix("\n").split("\n"):
-            last_drawn = line.rstrip("\r").rpartition("\r")[2]
-            print(escape_controls(f"{prefix}: {last_drawn}"))
+    if archive := None if copy_to is None else open_archive(copy_to):
+        archive.read_newest_record()  # Refuses any other directory.
+    with closing(SortedLogs()) as logs:
+        with keep_readable(job):
+            collect_logs(job, rank, logs)
+        if archive:
+            archive_logs(logs, archive.directory)
+            url = redact_credentials(archive.directory.url)
+            print(escape_controls(f"copied the logs to {url}"))
+        elif as_json:
+            sys.stdout.buffer.writelines(logs.iterate_json_lines())
+        else:
+            for batch in logs.iterate_batches():
+                sys.stdout.write(escape_controls("".join(map(_format_entry, batch))))
+
+
+def _format_entry(entry: LogEntry) -> str:
+    """Of a line that carriage returns have redrawn, keep the last text."""
+    seconds, milliseconds = divmod(round(entry.unix_time * 1e6) // 1000, 1000)
+    step = "set-up" if entry.step is None else f"step {entry.step}"
+    prefix = (
+        f"{_format_time(seconds)}.{milliseconds:03}Z rank {entry.rank} "
+        f"generation {entry.generation} {step}: "
+    )
+    text = entry.text.removesuffix("\n")
+    if "\r" in text:
+        text = "\n".join(line.rstrip("\r").rpartition("\r")[2] for line in text.split("\n"))
+    return prefix + text.replace("\n", "\n" + prefix) + "\n"
+
+
+@lru_cache(1)
+def _format_time(unix_seconds: int) -> str:
+    return f"{datetime.datetime.fromtimestamp(unix_seconds, datetime.UTC):%FT%T}"

@@ -18,7 +18,7 @@ MAX_EVENT_LOG_BYTES = 256 << 20
 _rotation_lock = threading.Lock()
 
 
-class LogEntry(Struct, frozen=True, omit_defaults=True):
+class LogEntry(Struct, frozen=True, omit_defaults=True, gc=False):
     """Lines that an agent has received together from its worker."""
 
     unix_time: float

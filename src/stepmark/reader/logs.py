@@ -2,11 +2,9 @@
 
 import socket
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
-from itertools import chain
 
 import msgspec
 
@@ -14,52 +12,53 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.parts.archive import Archive
 from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.fragment_source import RemoteFragmentSource
-from stepmark.protocol.logs import LogEntry, ReadLogs, read_entry_files
+from stepmark.protocol.logs import MAX_FILE_BYTES, ReadLogs, read_entry_files
 from stepmark.reader.job import Job
+from stepmark.reader.log_merge import SortedLogs
+from stepmark.reader.view import check_rank
 from stepmark.transport.sockets import receive_message, send_message
 
 ARCHIVED_LOG_NAME = "logs.jsonl"
 READ_THREAD_COUNT = 32
-_ENTRY_DECODER = msgspec.json.Decoder(LogEntry)
 _REPLY_DECODER: msgspec.msgpack.Decoder[bytes | None] = msgspec.msgpack.Decoder(bytes | None)
 
 
-def read_logs(job: Job, rank: int | None) -> list[LogEntry]:
-    """Return the entries by generation and time. A rank has them on each machine that it ran on."""
+def collect_logs(job: Job, rank: int | None, logs: SortedLogs) -> None:
+    """Add the job's entries to logs. A rank has them on each machine that it ran on."""
     if job.local_dir:
-        contents: Iterable[bytes] = read_entry_files(job.local_dir, rank)
+        for content in read_entry_files(job.local_dir, rank):
+            logs.add_lines(content)
     elif isinstance(source := job.get_view().source, Archive):
-        contents = [_read_archived_logs(source.directory)]
+        if ARCHIVED_LOG_NAME not in source.directory.list_sizes():
+            raise UsageError("the archive has no logs; `stepmark logs --copy-to URL` adds them")
+        _collect_archived_logs(source.directory, rank, logs)
     else:
         assert isinstance(source, RemoteFragmentSource)
-        contents = _request_logs(job, source, rank)
-    entries = {entry for entry in _decode_entries(contents) if rank in (None, entry.rank)}
-    return sorted(entries, key=lambda entry: (entry.generation, entry.unix_time, entry.rank))
+        _request_logs(job, source, rank, logs)
+    if rank is not None and logs.is_empty() and (rank_count := job.get_status().workers):
+        check_rank(rank, rank_count)
 
 
-def archive_logs(entries: Iterable[LogEntry], directory: ExternalDirectory) -> None:
+def archive_logs(logs: SortedLogs, directory: ExternalDirectory) -> None:
     """Keep the archived entries, whose machines may be gone."""
-    has_earlier = ARCHIVED_LOG_NAME in directory.list_sizes()
-    earlier = _decode_entries([_read_archived_logs(directory)] if has_earlier else [])
-    merged = list(dict.fromkeys([*earlier, *entries]))
-    directory.write(ARCHIVED_LOG_NAME, msgspec.json.Encoder().encode_lines(merged))
+    _collect_archived_logs(directory, None, logs)
+    directory.write_chunks(ARCHIVED_LOG_NAME, logs.iterate_json_lines, logs.size_bytes)
 
 
-def _decode_entries(contents: Iterable[bytes]) -> Iterator[LogEntry]:
-    for content in contents:
-        for line in content.split(b"\n"):
-            with suppress(msgspec.DecodeError, UnicodeDecodeError):  # A kill may tear a line.
-                yield _ENTRY_DECODER.decode(line)
+def _collect_archived_logs(
+    directory: ExternalDirectory, rank: int | None, logs: SortedLogs
+) -> None:
+    size, rest = directory.list_sizes().get(ARCHIVED_LOG_NAME, 0), b""
+    for start in range(0, size, MAX_FILE_BYTES):
+        buffer = memoryview(bytearray(min(MAX_FILE_BYTES, size - start)))
+        data = rest + buffer[: directory.read_into(ARCHIVED_LOG_NAME, buffer, start)]
+        lines, _, rest = data.rpartition(b"\n")
+        logs.add_lines(lines, rank)
 
 
-def _read_archived_logs(directory: ExternalDirectory) -> bytes:
-    if (size := directory.list_sizes().get(ARCHIVED_LOG_NAME)) is None:
-        raise UsageError("the archive has no logs; `stepmark logs --copy-to URL` adds them")
-    buffer = memoryview(bytearray(size))
-    return bytes(buffer[: directory.read_into(ARCHIVED_LOG_NAME, buffer)])
-
-
-def _request_logs(job: Job, source: RemoteFragmentSource, rank: int | None) -> list[bytes]:
+def _request_logs(
+    job: Job, source: RemoteFragmentSource, rank: int | None, logs: SortedLogs
+) -> None:
     machines = {node.machine for node in job.wait_for_status().nodes if node.role == "agent"}
     connectors: dict[str, Callable[[], socket.socket]] = {}
     for node_id in source.list_node_ids():
@@ -73,18 +72,18 @@ def _request_logs(job: Job, source: RemoteFragmentSource, rank: int | None) -> l
         if port.isdigit():  # Without a storage node, the launcher answers on that node's port.
             connectors[machine] = partial(source.connect_to_address, (host, int(port) + 1))
 
-    def request_files(name: str) -> list[bytes]:
+    def request_files(name: str) -> None:
         try:
             with connectors[name]() as connection:
                 send_message(connection, ReadLogs(source.job_id, rank))
-                return list(iter(lambda: receive_message(connection, _REPLY_DECODER), None))
+                while (content := receive_message(connection, _REPLY_DECODER)) is not None:
+                    logs.add_lines(content)
         except OSError as error:
             sys.stderr.write(f"warning: the logs on {name} are missing: {error}\n")
-            return []
 
     with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
-        contents = list(chain.from_iterable(executor.map(request_files, connectors)))
-    if not contents:
+        list(executor.map(request_files, connectors))
+    if logs.is_empty():
         subject = (
             "no rank has printed anything" if rank is None else f"rank {rank} has printed nothing"
         )
@@ -92,4 +91,3 @@ def _request_logs(job: Job, source: RemoteFragmentSource, rank: int | None) -> l
             f"none of the job's {len(connectors)} machines has sent a log: either {subject}, or "
             "the machines with the logs run no `node` command"
         )
-    return contents

@@ -1,11 +1,12 @@
 """The bounds of the log files, and their transfer to a command."""
 
 import socket
-from contextlib import nullcontext
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
 from stepmark.protocol import logs
-from stepmark.reader.logs import _decode_entries, _request_logs
+from stepmark.reader.log_merge import SortedLogs
+from stepmark.reader.logs import _request_logs
 from stepmark.storage.log_server import send_logs
 
 
@@ -32,7 +33,9 @@ def test_reader_gets_the_intact_entries_of_the_reachable_machines(tmp_path, caps
     source = SimpleNamespace(
         job_id=1, list_node_ids=lambda: [0, 1], acquire_connection=acquire_connection, get_name=str
     )
-    with server, client:
+    job = SimpleNamespace(wait_for_status=lambda: SimpleNamespace(nodes=()))
+    with server, client, closing(SortedLogs()) as received:
         send_logs(server, str(tmp_path), logs.ReadLogs(1, rank=1))
-        assert list(_decode_entries(_request_logs(source, 1))) == entries[:1]
+        _request_logs(job, source, 1, received)
+        assert list(received) == entries[:1]
     assert "the logs on 1 are missing" in capsys.readouterr().err
