@@ -136,13 +136,21 @@ def list_commands(run_dir, destination):
     }
 
 
-def time_command(arguments):
+def time_command(arguments, exit_code=0):
     """Return wall seconds, CPU seconds, and the peak memory of the largest process in MB."""
     start_time = time.perf_counter()
     process = subprocess.Popen([sys.executable, *arguments], stdout=subprocess.DEVNULL)
     _, status, usage = os.wait4(process.pid, 0)
-    assert status == 0, arguments
+    assert os.waitstatus_to_exitcode(status) == exit_code, arguments
     return time.perf_counter() - start_time, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1000
+
+
+def format_results(results):
+    wall, cpu, memory = map(sorted, zip(*results, strict=True))
+    return (
+        f"wall {wall[0]:6.2f} to {wall[-1]:6.2f} s, "
+        f"CPU {cpu[0]:6.2f} to {cpu[-1]:6.2f} s, {memory[-1]:4.0f} MB"
+    )
 
 
 def main():
@@ -167,12 +175,7 @@ def main():
             for _ in range(options.repeats):
                 results.append(time_command(arguments))
                 shutil.rmtree(destination, ignore_errors=True)
-            wall, cpu, memory = map(sorted, zip(*results, strict=True))
-            print(
-                f"{size} {name:12} wall {wall[0]:6.2f} to {wall[-1]:6.2f} s, "
-                f"CPU {cpu[0]:6.2f} to {cpu[-1]:6.2f} s, {memory[-1]:4.0f} MB",
-                flush=True,
-            )
+            print(f"{size} {name:12} {format_results(results)}", flush=True)
 
 
 if __name__ == "__main__":
