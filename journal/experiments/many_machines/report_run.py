@@ -8,6 +8,7 @@ model, so compare their output's digest with that of a run without faults.
 With --outside-faults, each loss of a machine that no fault of the script explains is a fault of
 the kind `outside`, such as a partition. It is dated at the machine's last report, which is up to
 one heartbeat too early. The printed --fault options give `stepmark bench-report` the same faults.
+The loss of the leader's machine is not inferred, because its successor cannot date it.
 """
 
 import argparse
@@ -20,7 +21,6 @@ from stepmark.bench.model import compute_expected_output, describe_difference
 from stepmark.bench.report import summarize_log
 from stepmark.bench.run_log import read_run_log
 from stepmark.bench.timing import Fault
-from stepmark.protocol.timeline import FAILOVER
 
 SECONDS_BETWEEN_FAILURES = 10_800
 MATCH_SECONDS = 3
@@ -51,7 +51,7 @@ def infer_outside_faults(log):
         fault_time = event["time"] - event["detection_seconds"]
         start_time, known = fault_time - MATCH_SECONDS, [*log.faults, *faults]
         is_explained = any(start_time <= fault.time <= event["time"] for fault in known)
-        if event["cause"] in ("lost", FAILOVER) and not is_explained:
+        if event["cause"] == "lost" and not is_explained:
             faults.append(Fault("outside", fault_time))
     return faults
 
