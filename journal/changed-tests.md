@@ -631,3 +631,14 @@ The first test of the table no longer shows that a worker maps its second buffer
 | Two tests of whole reports in `test_relay_scenarios.py`; `test_invalid_frames.py` | They use `WholeReport` and `ReportUpdate`. | They assert the same: no idle process sends a field, and a change omits the environment and the upload. |
 | `list_durable_hosts` in `adoption_faults.py` | It counts only uploads of the open attempt. | That is what its docstring says. The leader's list of reports now also changes between ticks, so a test saw the committed attempt's uploads while they were being cleared. |
 | `test_lost_time_is_right_after_the_loss_of_two_leaders` | Four seeds instead of one. Their mean error has the old limit of one step. One run may be one step too high, or one too low for each failure. | The old limit held by luck: with the previous code, 3 of 16 seeds were 0.30 to 0.58 s too low against a limit of 0.3 s, and now 5 are, by up to 0.64 s. A single run's lower limit is wider. The other assertions hold for every seed. |
+
+## The duration of gated uploads
+
+| Test | Change | Why |
+|---|---|---|
+| `test_job_that_cannot_gain_is_never_gated` | The free core has its own test, which expects exactly one gated upload. Frequent failures are 20 s apart, not 30 s. | Gating starts at the second checkpoint, and may be partial. At 30 s, a gated upload is predicted to commit sooner than the test's paced one. |
+| `test_slow_ranks_get_more_time_only_if_a_recovery_finishes_the_attempt` | `test_upload_is_shorter_if_its_latency_costs_more` replaces it. | It asserted the deleted constants. |
+| The test of held commits and a generation's first | It asserts that there is no estimate, not that nothing is gated. | Gating no longer needs a sample. |
+| Two tests of the workers' estimate of an upload's delay | Deleted with that code | `test_upload_mode.py` tests the leader's estimate. Its totals contain no pauses, and it uses means. |
+| The forced gating of the cluster tests, the audit and the simulator | It gives a duration instead of a rate. | The durations equal those of the old rates, and the simulator keeps its timeout. |
+| `test_upload_behind_closed_gates_keeps_its_schedule` | It also runs with a duration. | |

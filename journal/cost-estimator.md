@@ -81,3 +81,22 @@ The workers' estimate chooses the intervals. In 0.4.0 it subtracted the *median*
 ones, and step times are skewed. For a true 0.3 s and 8 busy steps its simulated median was 0.50, 0.56 and 0.72 s with the three sources of
 noise, and up to 1.24 s with 15. The long intervals raised `sqrt(2C/M)` by 4 to 27%. It now uses the mean of the quiet steps, which gives 0.31 to 0.37 s
 and a loss of 1 to 4%. The median over checkpoints still ignores a rare straggler.
+
+## The leader's estimate replaces it
+
+On [the preemptible fleet](preemptible-fleet.md) the workers reported 3 s where C was 16 s. A worker trusted the delay of whole steps only after five checkpoints
+in its own process, and every interruption starts new processes. Until then it reported the delay of its own work, and the leader took the median rank's.
+Meanwhile the leader chose the upload mode from a second estimate of its own.
+
+Only the leader's remains, in `upload_samples.py`. It lasts through generations, is kept for each mode, and serves the mode, the interval, the paced rate and the status.
+The permit carries it to the workers, which report it to a next leader.
+
+| Rule | Reason |
+|---|---|
+| The median of 15 samples of whole steps and one [predicted value](gated-duration.md) | From two samples on, one straggler decides nothing. |
+| A single sample counts as at most four times the prediction | The same, before that |
+| At least the same median of the mean rank's own work | It is a lower bound with little noise. |
+| The pause is the 90% quantile of the ranks' medians | With uneven states, the job waits for the large ranks. |
+
+For a true 0.3 s on 64 ranks and a prediction of twice that, the **simulated** estimate has a median of 0.33 s with 8 busy steps (0.27 to 0.50 s from the 10th to the 90th
+percentile), and 0.37 s with 15 (0.27 to 0.62 s). That raises `sqrt(2C/M)` by 1 and 2%. The part of the longest pause that the other ranks wait for counts twice.

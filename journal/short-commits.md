@@ -69,6 +69,7 @@ while they wait. It takes the holders to be free, and omits the cost of finishin
 **Starting the slow ranks at once loses.** Their bytes cost the same at any rate, but each wait that they skip would have carried
 some for nothing. So with local snapshots the limit is now 48 s, not 36 s, unless that would keep checkpoints further apart. The leader
 also compares gated and paced uploads by the mean time. The price is a later commit, which several simultaneous losses may discard.
+[A model](gated-duration.md) has since replaced both limits.
 
 ## Commits of gigabytes
 
@@ -96,6 +97,5 @@ For 3 GB on a file system in memory it took 5.0 and 5.2 s, against 4.4 and 4.7 s
 
 | Idea | Estimate |
 |---|---|
-| Gating from the first checkpoint | Two paced checkpoints cost a job 4 to 12 s once. Without their sample, a job with a free core would gate for 32 checkpoints. |
 | An idle machine encodes for a slow rank | It saves that rank a quarter of its bytes, and its encoding. After the run above, that is the most promising next step for C. |
 | A part counts as durable after `data_count` streams, or a lagging stream moves to another holder | Not tried. The first would shorten the mean time by about 8 s, as measured above. |

@@ -224,7 +224,7 @@ class Machine:
 
 
 def request_warm_up_checkpoints(machine, access, count, gap_seconds):
-    """The leader gates no upload until it has compared a second one with the steps before it."""
+    """Release 0.4.0 gates no upload before it has measured a second one. Later ones need none."""
     while count and not machine.has_reached(1):
         time.sleep(POLL_SECONDS)
     for _ in range(count):
