@@ -62,17 +62,22 @@ def check_logs(options, by_kind, restores):
             yield "no_logs", event, event["source"]
 
 
-def check_non_finite(options, by_kind, commits, resets):
-    """Rank 0 logs NaN from one step on. The last checkpoint up to that step must be named and retained."""
+def check_non_finite(options, by_kind, commits, resets, expected):
+    """Rank 0 logs NaN, or the last rank adds infinity to a sum. The last checkpoint before that must be retained."""
     if not (first_step := options["non_finite_step"]):
         return
+    name, allowed_origins = "loss" * (options["non_finite_kind"] == "metric"), []
+    for count in {e["worker_count"] for e in by_kind["launch"]}:
+        rank = 0 if name else count - 1
+        ids = [row[2] for row in expected.list_step_rows(first_step, count) if row[1] == rank]
+        allowed_origins.append([(first_step, rank, name, ids)])
     first_reset_time = min((e["start"] for e in resets), default=math.inf)
     for event in (e for e in by_kind["status"] if e["code"] == 0 and e["value"]["has_quorum"]):
         status = event["value"]
         if status["message"].startswith("importing"):
             continue
-        origins = [(value["step"], value["rank"], value["name"]) for value in status["non_finite"]]
-        if origins != [(first_step, 0, "loss")] * (status["committed_step"] > first_step):
+        origins = [(v["step"], v["rank"], v["name"], v.get("record_ids")) for v in status["non_finite"]]
+        if origins not in (allowed_origins if status["committed_step"] > first_step else [[]]):
             yield "non_finite_origin", event, f"{origins} at the commit of step {status['committed_step']}"
     last_finite_step = max((s for e, s in commits if s <= first_step and e["end"] < first_reset_time), default=0)
     for event in (e for e in by_kind["checkpoints"] if e["code"] == 0 and e["value"]):
@@ -122,7 +127,7 @@ def check_disks(by_kind):
 def check_features(options, by_kind, restores, commits, resets, expected):
     yield from check_metrics(options, by_kind, restores, resets, expected)
     yield from check_logs(options, by_kind, restores)
-    yield from check_non_finite(options, by_kind, commits, resets)
+    yield from check_non_finite(options, by_kind, commits, resets, expected)
     yield from check_stop_steps(by_kind, restores, commits)
     yield from check_setups(by_kind, restores)
     yield from check_disks(by_kind)
