@@ -18,7 +18,7 @@ class MeasuredCluster(Cluster):
     """Records when rank 0 starts and completes each step."""
 
     def __init__(self, monkeypatch, seed=0, options=None, **settings):
-        self.step_times = []
+        self.step_times, self.end_steps = [], {}
         run_step = Session._run_step
 
         def run_measured_step(session):
@@ -26,6 +26,7 @@ class MeasuredCluster(Cluster):
             yield from run_step(session)
             if session._rank == 0:
                 self.step_times.append((step, start_time, self.loop.now))
+                self.end_steps[session] = step + 1
 
         monkeypatch.setattr(Session, "_run_step", run_measured_step)
         options = {"checkpoint_steps": 25, "trial_restore_seconds": None, **(options or {})}
@@ -49,14 +50,12 @@ def get_status(cluster):
 @pytest.mark.parametrize("colocated", [False, True])
 @pytest.mark.parametrize("snapshot_seconds", [None, 2.0])
 def test_lost_time_is_right_after_the_loss_of_two_leaders(colocated, snapshot_seconds):
-    """The step of each of the three failures comes from a heartbeat, and may be one too low."""
     errors = []
     for seed in range(4):
         with pytest.MonkeyPatch.context() as monkeypatch:
             errors.append(measure_lost_time_errors(monkeypatch, seed, colocated, snapshot_seconds))
     for values in zip(*errors, strict=True):
         assert statistics.mean(values) == pytest.approx(0, abs=STEP_SECONDS)
-        assert all(-3 * STEP_SECONDS <= value <= STEP_SECONDS for value in values)
 
 
 def measure_lost_time_errors(monkeypatch, seed, colocated, snapshot_seconds):
@@ -83,7 +82,13 @@ def measure_lost_time_errors(monkeypatch, seed, colocated, snapshot_seconds):
     assert (stored.state, stored.commits[-1].step) == ("finished", STEP_COUNT)
     assert stored.count_events("commit") == len(cluster.list_events("commit"))
     totals = (lost.seconds - lost.by_cause["checkpoints"], sum(lost.by_machine.values()))
-    return [seconds - expected for seconds in totals]
+    errors = [seconds - expected for seconds in totals]
+    # A failover's step comes from a heartbeat. Only if both missed one may two steps be missing.
+    steps = [event["step"] for event in cluster.list_events("failure")]
+    missed_count = sum([*cluster.end_steps.values()][1:3]) - sum(steps[1:])
+    assert 0 <= missed_count <= 2
+    assert all(-max(1, missed_count) * STEP_SECONDS <= error <= STEP_SECONDS for error in errors)
+    return errors
 
 
 def test_store_outage_that_one_rank_meets_first_is_no_failure(monkeypatch):
