@@ -50,15 +50,14 @@ def check_metrics(options, by_kind, restores, resets, expected):
             longest_rows[key] = max(known, rows, key=len)
 
 
-def check_logs(options, by_kind, restores):
+def check_logs(by_kind):
     """An entry's step is the one in progress when its text arrived, so it is not compared."""
     for event in (e for e in by_kind["logs"] if e["code"] == 0):
         if wrong := [line for line in event["lines"] if line[:2] != line[3:5]]:
             yield "log_label", event, f"{len(wrong)} lines, such as {wrong[0]}"
         if not by_kind["migration"] and len({tuple(line[3:]) for line in event["lines"]}) < len(event["lines"]):
             yield "log_line_repeated", event, ""
-        # The command does not read a machine with --no-storage.
-        if event.get("is_final") and not event["lines"] and restores[-1]["machine"] in options["disk_domains"]:
+        if event.get("is_final") and not event["lines"]:
             yield "no_logs", event, event["source"]
 
 
@@ -126,7 +125,7 @@ def check_disks(by_kind):
 
 def check_features(options, by_kind, restores, commits, resets, expected):
     yield from check_metrics(options, by_kind, restores, resets, expected)
-    yield from check_logs(options, by_kind, restores)
+    yield from check_logs(by_kind)
     yield from check_non_finite(options, by_kind, commits, resets, expected)
     yield from check_stop_steps(by_kind, restores, commits)
     yield from check_setups(by_kind, restores)
