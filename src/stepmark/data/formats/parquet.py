@@ -232,7 +232,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             offset += len(block.data)
         template = self._load_template(blocks[0].reader, blocks[0].shard)
         file = pyarrow.parquet.ParquetFile(
-            pyarrow.BufferReader(b"".join([block.data for block in blocks])),
+            pyarrow.BufferReader(_join_blocks(blocks)),
             metadata=template.build_metadata(row_groups),
             pre_buffer=False,
             page_checksum_verification=True,
@@ -315,6 +315,12 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             ]
 
         return [(row_count, shift_chunks(chunks)) for row_count, chunks in groups]
+
+
+def _join_blocks(blocks: list[LoadedBlock]) -> Any:
+    """Unlike a `bytes` object, a large array gets huge pages, and so few page faults."""
+    arrays = [np.frombuffer(block.data, np.uint8) for block in blocks]
+    return arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
 
 
 def _list_chunks(groups: _RowGroups) -> list[Chunk]:

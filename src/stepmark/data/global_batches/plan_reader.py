@@ -54,11 +54,17 @@ class PlanReader:
             self._ends = {i: int(ends[i]) for i, part in enumerate(plan.parts) if part.is_last}
         if self._users:
             self._convert_user_parts(plan)
+        self._run_ends = np.append(
+            np.flatnonzero(np.diff(plan.part_indexes)) + 1, len(plan.indexes)
+        )
+        """The end of each run of entries that have the same part."""
 
     def read_entries(self, start: int, stop: int) -> Chunk:
         plan, indexes = self._plan, self._plan.indexes[start:stop]
-        if len(plan.parts) == self._dataset_count == 1 and start < stop:
-            return self._read_part(0, indexes, stop)
+        if self._dataset_count == 1 and start < stop:
+            run = self._run_ends.searchsorted(start, "right")
+            if stop <= self._run_ends[run]:
+                return self._read_part(int(plan.part_indexes[start]), indexes, stop)
         part_indexes = plan.part_indexes[start:stop]
         order = sort_small_integers(part_indexes)
         indexes, counts = indexes[order], np.bincount(part_indexes)

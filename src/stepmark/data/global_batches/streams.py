@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from stepmark.data.formats.tables import LARGE_BLOCK_BYTES
 from stepmark.data.global_batches.packing import PackedStreams
 from stepmark.data.global_batches.plan_reader import PlanReader
 from stepmark.data.global_batches.plans import DatasetPlanner, MixPlanner, Planner
@@ -26,7 +27,7 @@ _PLAN_GROWTH = 8
 _READ_RECORDS = 1024
 _READ_BYTES = 2**20
 _ARRAY_READ_BYTES = 2**17  # An array that is read ahead is copied once more.
-_PART_RECORDS = 64
+_PART_RECORDS = 128
 _MAX_READ_BYTES = 16 * 2**20
 
 
@@ -174,11 +175,18 @@ def _choose_read_records(sources: list[EpochSource]) -> int:
     """Return enough records for a call of each lane to be cheap, within a few megabytes."""
     record_bytes = sum(source.settings.share * source.layout.record_bytes for source in sources)
     world_size = sources[0].settings.context.world_size
-    part_count = sum(divide_up(source.lane_count or 1, world_size) for source in sources)
+    part_count = sum(divide_up(_count_parts(source), world_size) for source in sources)
     has_lists = any(source.layout.read_ahead_records for source in sources)
     read_bytes = _READ_BYTES if has_lists else _ARRAY_READ_BYTES
     count = max(min(_READ_RECORDS, read_bytes / record_bytes), _PART_RECORDS * (part_count - 1))
     return int(min(count, _MAX_READ_BYTES / record_bytes))
+
+
+def _count_parts(source: EpochSource) -> int:
+    """Each lane takes a call, and so does each large block of a table."""
+    layout = source.layout
+    has_large_blocks = layout.read_ahead_records and layout.block_bytes >= LARGE_BLOCK_BYTES
+    return source.window_blocks if has_large_blocks else source.lane_count or 1
 
 
 def _split_chunk(chunk: Chunk, size: int) -> Iterator[Chunk]:
