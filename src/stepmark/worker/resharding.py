@@ -14,8 +14,9 @@ from stepmark.parts.ranges.objects import ObjectRanges
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.agent import ManifestSlice
 from stepmark.protocol.worker import ProgressMessage, ReshardingWait
-from stepmark.quorum.record import Part, SharedContent
+from stepmark.quorum.record import Part, SharedContent, StoredObject
 from stepmark.state.resharding.request import ReshardFunctions
+from stepmark.worker.resize_prefetch import create_source, list_objects
 from stepmark.worker.session import Session
 
 ResultT = TypeVar("ResultT")
@@ -38,16 +39,20 @@ def open_saved_parts(session: Session) -> Iterator[CheckpointRanges]:
     """A collective. Each rank verifies the block digests of one slice, and gets all others."""
     own = session.wait_until(lambda directive: directive.resharding).resharding
     assert own
-    config, count = session.config, session.assignment.saved_world_size
+    prefetch, count = session.resize_prefetch, session.assignment.saved_world_size
     session.link.send(ProgressMessage(f"resharding the checkpoint of {count} workers"))
-    with closing(RemoteFragmentSource(config.credentials, config.job.failure_timeout)) as source:
-        source.job_id, source.generation = own.job_id, session.generation
-        source.update_holders(own.holders)
+    with (
+        closing(prefetch),
+        closing(create_source(session.config, session.generation, own)) as source,
+    ):
         objects = ObjectRanges(source, Transfer(own.job_id))
         run_tasks = _RetryingTasks(session, source).run_tasks
-        shares = itertools.chain(own.manifest.parts, *own.manifest.shared)
-        by_digest = {stored.digest: stored for share in shares for stored in share.list_objects()}
-        digests = run_tasks([partial(objects.fetch_block_digests, s) for s in by_digest.values()])
+
+        def obtain_digests(stored: StoredObject) -> bytes:
+            return prefetch.wait_for_digests(stored) or objects.fetch_block_digests(stored)
+
+        by_digest = list_objects(own.manifest)
+        digests = run_tasks([partial(obtain_digests, stored) for stored in by_digest.values()])
         verified = _VerifiedSlice(own.manifest, dict(zip(by_digest, digests, strict=True)))
         gathered = session.run_all_gather(msgpack.encode(verified))
         slices = [msgpack.decode(encoded, type=_VerifiedSlice) for encoded in gathered]

@@ -35,6 +35,7 @@ from stepmark.worker.finiteness import FinitenessMonitor
 from stepmark.worker.hashers import StepHashers
 from stepmark.worker.machine import WorkerMachine
 from stepmark.worker.program import Program
+from stepmark.worker.resize_prefetch import ResizePrefetch
 from stepmark.worker.step_timer import StepTimer
 from stepmark.worker.waits import GatingWaiter, close_gate
 
@@ -109,6 +110,9 @@ class Session:
             waiter=self.create_waiter(),
         )
         self.cleanup.callback(self._group.close)
+        self.resize_prefetch = ResizePrefetch()
+        if directive.resharding:
+            self.resize_prefetch.start(config, self.generation, directive.resharding)
         link.call_when_closed(self.listener.close)
         self._progress_message_time = 0.0
 
