@@ -34,7 +34,7 @@ def create_batches(groups: dict[Layout, list[StoredObject]]) -> dict[int, list[F
     """Return the fragments of the result of group_by_layout, by their holder."""
     batches = defaultdict(list)
     for (data_count, holders), objects in groups.items():
-        encoded_keys = encode_keys(stored.key for stored in objects)
+        encoded_keys = encode_keys([stored.key for stored in objects])
         for number, holder in enumerate(holders):
             batches[holder].append(FragmentBatch(encoded_keys, data_count, number))
     return batches

@@ -8,9 +8,11 @@ Invariants:
   later time, unless `archive.source_keys` lists it.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import cached_property
 from itertools import chain
+from operator import attrgetter
 from typing import Literal, NamedTuple, Self
 
 from msgspec import Struct, field
@@ -87,13 +89,13 @@ class ObjectSummary(NamedTuple):
 
 
 def summarize_objects(objects: Iterable[StoredObject]) -> ObjectSummary:
-    layouts, sizes = set(), dict[tuple[int, int], int]()
-    for stored in {stored.key: stored for stored in objects}.values():
-        layouts.add((stored.data_count, stored.holders))
-        size = stored.size * len(stored.holders) // stored.data_count if stored.holders else 0
-        sizes[stored.key[:2]] = sizes.get(stored.key[:2], 0) + size
+    layouts, sizes = set(), defaultdict[tuple[int, int], int](int)
+    for key, stored in {stored.key: stored for stored in objects}.items():
+        data_count, holders = layout = stored.data_count, stored.holders
+        layouts.add(layout)
+        sizes[key[:2]] += stored.size * len(holders) // data_count if holders else 0
     node_ids = frozenset[int]().union(*(holders for _, holders in layouts))
-    return ObjectSummary(frozenset(sizes), frozenset(layouts), node_ids, sizes)
+    return ObjectSummary(frozenset(sizes), frozenset(layouts), node_ids, dict(sizes))
 
 
 class Share(Struct, frozen=True, array_like=True, gc=False):
@@ -202,6 +204,10 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True, dict=True):
     def max_part_size(self) -> int:
         return max(part.size for part in self.parts)
 
+    @cached_property
+    def newest_object(self) -> StoredObject | None:
+        return max(self.list_objects(), key=attrgetter("key"), default=None)
+
     def get_output_size(self, rank: int) -> int:
         return self.output_sizes[rank] if rank < len(self.output_sizes) else 0
 
@@ -212,7 +218,7 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True, dict=True):
 
     def list_objects(self) -> list[StoredObject]:
         shares = chain(self.parts, *self.shared)
-        return [stored for share in shares for stored in share.list_objects()]
+        return [stored for share in shares for stored in (share.base, share.delta) if stored]
 
     @cached_property
     def object_summary(self) -> ObjectSummary:
@@ -572,8 +578,7 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     def find_newest_object(self) -> StoredObject | None:
         if self.catalog:
             return self.catalog.newest_object
-        objects = self.checkpoints[-1].list_objects() if self.checkpoints else ()
-        return max(objects, key=lambda stored: stored.key, default=None)
+        return self.checkpoints[-1].newest_object if self.checkpoints else None
 
     def iterate_output_objects(self) -> Iterator[StoredObject]:
         for segments in self.outputs.values():
@@ -594,7 +599,10 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
         Consecutive checkpoints share none, so one damaged object leaves a checkpoint intact.
         """
         older = {s for older in self.list_base_checkpoints() for s in older.list_objects()}
-        return older.difference(*(newest.list_objects() for newest in self.checkpoints[-1:]))
+        attempts = {key for c in self.list_base_checkpoints() for key in c.object_summary.attempts}
+        if not older or attempts.isdisjoint(self.checkpoints[-1].object_summary.attempts):
+            return older
+        return older.difference(self.checkpoints[-1].list_objects())
 
     def is_attempt_resolved(self, generation: int, attempt: int) -> bool:
         """Whether no later record can name an object of attempt unless this one does."""
@@ -646,6 +654,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
 
 
 def truncate_output(segments: tuple[OutputSegment, ...], size: int) -> tuple[OutputSegment, ...]:
+    if not segments or segments[-1].offset < segments[-1].offset + segments[-1].size <= size:
+        return segments
     return tuple(
         replace(segment, size=min(segment.size, size - segment.offset))
         for segment in segments

@@ -68,7 +68,6 @@ class StorageMap:
         }
         self._has_distinct_domains = count_domains(nodes.values()) == len(nodes)
         self._damaged_keys = {key for _, key in self._unavailable}
-        self._placements: dict[tuple[str, float, bool], Placement] = {}
         self._intact_layouts: dict[Layout, bool] = {}
         self._loss_counts: dict[tuple[object, ...], tuple[int, int]] = {}
         reliable = self._writable.difference(unreliable_nodes)
@@ -105,11 +104,8 @@ class StorageMap:
     def get_placement(self, machine: str, ring_fraction: float, is_even: bool = False) -> Placement:
         """ring_fraction selects the holder group. Unless is_even, slow machines come last."""
         is_even = is_even or not self.has_slow_machines
-        if (placement := self._placements.get((machine, ring_fraction, is_even))) is None:
-            chooser = self._even_chooser if is_even else self._paced_chooser
-            placement = chooser.get_placement(machine, ring_fraction)
-            self._placements[machine, ring_fraction, is_even] = placement
-        return placement
+        chooser = self._even_chooser if is_even else self._paced_chooser
+        return chooser.get_placement(machine, ring_fraction)
 
     def get_paced_placement(self, machine: str, rank: int, world_size: int) -> Placement | None:
         """Return a placement in which spare nodes come first, if there are any."""

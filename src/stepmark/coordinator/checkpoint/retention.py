@@ -49,7 +49,8 @@ def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> Co
 
 
 def count_stored_bytes(objects: Iterable[StoredObject]) -> int:
-    return sum(o.size * len(o.holders) // o.data_count for o in set(objects) if o.holders)
+    distinct = {stored.key: stored for stored in objects}.values()
+    return sum(o.size * len(o.holders) // o.data_count for o in distinct if o.holders)
 
 
 def _count_checkpoint_bytes(checkpoints: Sequence[Checkpoint]) -> int:

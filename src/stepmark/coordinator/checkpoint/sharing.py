@@ -106,6 +106,8 @@ def collect_shares(parts: Sequence[PreparedPart]) -> tuple[SharedContent, ...]:
 
 def matches_shares(part: PreparedPart, contents: Sequence[SharedContent]) -> bool:
     """Whether the uploaded shares are the bytes that the rank left out of its own upload."""
+    if not part.shared:
+        return not part.shared_digests
     shares = (contents[reference.content_index] for reference in part.shared)
     return part.shared_digests == tuple(combine_digests([s.digest for s in c]) for c in shares)
 
