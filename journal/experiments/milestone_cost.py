@@ -5,6 +5,7 @@ The manifest files are real, and take 1.4 GB in DIRECTORY. See journal/leader-sc
 Usage: python -m journal.experiments.milestone_cost DIRECTORY [COUNT]
 """
 
+import gc
 import multiprocessing
 import os
 import sys
@@ -14,6 +15,7 @@ from pathlib import Path
 
 import psutil
 
+from stepmark.coordinator.node import GC_THRESHOLDS
 from stepmark.coordinator.spool import DiskSpool
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.manifests.catalog import CatalogLoader
@@ -59,6 +61,7 @@ def run_storage_node(directory, catalogs, _path):
 
 
 def run_new_leader(directory, catalogs, path):
+    gc.set_threshold(*GC_THRESHOLDS)
     loader, durations = CatalogLoader(spool=DiskSpool(path).store_content), []
     while True:
         start_time = time.process_time()

@@ -2,6 +2,7 @@
 
 import statistics
 from collections.abc import Iterable, Set
+from functools import cached_property
 
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
 from stepmark.coordinator.checkpoint.measurements import estimate_snapshot_costs
@@ -123,7 +124,7 @@ class CheckpointAttempt:
                 raise AttemptFailed(f"the shared objects differ from the snapshot of rank {rank}")
             if segment := prepared.output:
                 outputs[rank] = (*truncate_output(outputs.get(rank, ()), segment.offset), segment)
-            if sum(segment.size for segment in outputs.get(rank, ())) != output_size:
+            if sum([segment.size for segment in outputs.get(rank, ())]) != output_size:
                 raise AttemptFailed(f"the output of rank {rank} has a gap before {output_size}")
             reference = report.reference if self._is_own(report.upload) else b""
             parts.append(create_part(upload.snapshot, prepared, reference))
@@ -175,7 +176,6 @@ class CheckpointAttempt:
         return now - self.snapshot_time, statistics.fmean(durable_times) - self.snapshot_time
 
     def describe_commit(self, now: float) -> dict[str, float]:
-        prepared = [upload.prepared for upload in self.uploads if upload.prepared]
         first = self.uploads[0].snapshot
         latency_seconds, durable_seconds = self.measure_latencies(now)
         return {
@@ -184,12 +184,19 @@ class CheckpointAttempt:
             "held": first.held,
             "commit_latency_seconds": latency_seconds,
             "mean_part_durable_seconds": durable_seconds,
+            **self._upload_metrics,
+            "gated_seconds": self.gated_seconds,
+        }
+
+    @cached_property
+    def _upload_metrics(self) -> dict[str, float]:
+        prepared = [upload.prepared for upload in self.uploads if upload.prepared]
+        return {
             **self.compute_snapshot_metrics(),
             "part_bytes": sum(upload.snapshot.part_size for upload in self.uploads),
             "sent_bytes": sum(part.sent_bytes for part in prepared),
             "stored_bytes": sum(part.stored_bytes for part in prepared),
             "gated_bytes": sum(part.gated_bytes for part in prepared),
-            "gated_seconds": self.gated_seconds,
         }
 
     def log_commit(self, now: float, **fields: float) -> dict[str, float]:
@@ -218,7 +225,8 @@ class CheckpointAttempt:
 
     def _check_reused_objects(self, record: ControlRecord, storage: StorageMap) -> None:
         """Check what this attempt did not upload. A rewrite may have replaced it meanwhile."""
-        reused = [o for o in self._list_objects() if o.key[:2] != (self._generation, self.number)]
+        own_prefix = (self._generation, self.number)
+        reused = [stored for stored in self._list_objects() if stored.key[:2] != own_prefix]
         reusable = record.find_reusable_objects() if reused else set()
         for stored in reused:
             is_retained = stored in reusable or stored.key[:2] == record.index.adopted_attempt
@@ -253,9 +261,10 @@ class CheckpointAttempt:
         return tuple(sorted(accepted_keys))
 
     def _is_own(self, upload: Upload | None) -> bool:
-        expected = (self._generation, self.number)
         return (
-            upload is not None and (upload.snapshot.generation, upload.snapshot.attempt) == expected
+            upload is not None
+            and upload.snapshot.attempt == self.number
+            and upload.snapshot.generation == self._generation
         )
 
     def _find_upload(self, report: AgentReport) -> Upload | None:
@@ -282,7 +291,8 @@ class CheckpointAttempt:
         sealed: dict[int, Upload] = {}
         started_count = transferred_bytes = 0
         for rank, report in enumerate(reports):
-            if (upload := self._find_upload(report)) is None:
+            upload = (report.upload or report.next_upload) and self._find_upload(report)
+            if upload is None:
                 continue
             self.is_local &= upload.snapshot.local
             self.first_snapshot = self.first_snapshot or upload.snapshot
@@ -296,7 +306,11 @@ class CheckpointAttempt:
                 sealed[rank] = upload
             if upload.seal if self.is_local else upload.prepared:
                 prepared[rank] = upload
-            if rank not in self._durable_times and self.find_durable_upload(report):
+            if (
+                upload.prepared
+                and rank not in self._durable_times
+                and self.find_durable_upload(report)
+            ):
                 self._durable_times[rank] = now
         if len(sealed) == len(reports) and not self.is_local and not self.sharing.is_complete:
             self.sharing.update_plan(list(sealed.values()))
