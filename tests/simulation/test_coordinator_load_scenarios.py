@@ -1,9 +1,13 @@
 """What keeps a large job's coordinators and record writes cheap."""
 
+from collections import Counter
+
 from msgspec.structs import replace
 
-from stepmark.coordinator import directives
+from stepmark.coordinator import agent_index, directives
+from stepmark.coordinator.agent_index import AgentIndex
 from stepmark.coordinator.checkpoint import repair_scope
+from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.agent import AgentDirective
 from stepmark.quorum.envelope import MAGIC
@@ -137,3 +141,43 @@ def test_job_with_spooled_checkpoints_keeps_every_promise_under_random_faults(mo
     results = [run_seed(seed) for seed in (*ARCHIVE_SEEDS[:8], *MANIFEST_SEEDS[:4])]
     assert {result.seed: result.error for result in results if result.error} == {}
     assert chains
+
+
+def test_ranks_that_report_their_snapshots_one_by_one_wake_the_leader_only_first_and_last():
+    cluster = start_cluster(workers=4)
+    cluster.run_until(lambda: count_prepared_ranks(cluster) == 4)
+    reports, index = list(cluster.find_leader().machine.leader.group.reports), AgentIndex()
+    reports = [replace(r, progress=replace(r.progress, activity="stepping")) for r in reports]
+    for report in reports:
+        index.add_report(replace(report, upload=None, next_upload=None))
+    index.track_ranks(index.reports)
+    results = []
+    for report in reports:
+        uploading = replace(report, upload=replace(report.upload, prepared=None))
+        results.append([index.add_report(uploading), index.add_report(report)])
+    assert results == [[True, False], [False, False], [False, False], [True, True]]
+
+
+def test_agent_index_equals_a_scan_of_the_reports_under_random_faults(monkeypatch):
+    handle_tick, counts = CoordinatorMachine.handle_tick, Counter()
+
+    def check_index(machine, now):
+        registry, group = machine.registry, machine.leader and machine.leader.group
+        agents, index = registry.agents, registry.agent_index
+        sequences = [r.record_sequence for r in agents.values() if r.job_id == registry.job_id]
+        assert index.get_highest_sequence(registry.job_id) == max(sequences, default=0)
+        exceptional = {report.info.process_id for report in index.list_exceptional_reports()}
+        assert exceptional == {key for key, r in agents.items() if agent_index._is_exceptional(r)}
+        if group:
+            assert group.has_lost_agent() == (not agents.keys() >= group.assignments.keys())
+            for key, report in zip(group.assignments, group.reports, strict=True):
+                assert agents.get(key, report) is report
+            counts[group.has_lost_agent()] += 1
+        return handle_tick(machine, now)
+
+    monkeypatch.setattr(CoordinatorMachine, "handle_tick", check_index)
+    assert [run_seed(seed).error for seed in range(2)] == [None] * 2
+    cluster = start_cluster()
+    cluster.crash_node(find_agent(cluster, 0))
+    cluster.run_until(lambda: cluster.list_events("failure"))
+    assert counts[True] and counts[False]
