@@ -3,13 +3,15 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from stepmark.protocol.agent import Seal
 from stepmark.protocol.control import Command
 from stepmark.protocol.relay import MachineReport
 from stepmark.relay import machine as relay_machine
 from stepmark.relay.messages import LauncherPoll
 from tests.simulation.cluster import FAILURE_TIMEOUT
-from tests.simulation.scenario_steps import find_agent, start_cluster
+from tests.simulation.scenario_steps import count_prepared_ranks, find_agent, start_cluster
 from tests.simulation.sweep import run_seed
 
 
@@ -125,6 +127,28 @@ def test_large_job_sends_a_third_of_the_samples_and_still_detects_a_stopped_agen
     cluster.run_for(FAILURE_TIMEOUT / 2)
     silent_time = cluster.find_leader().read_clock() - FAILURE_TIMEOUT / 3
     assert registry.list_silent_processes(silent_time) == [process_id]
+
+
+@pytest.mark.usefixtures("omit_samples")
+def test_relay_of_a_large_job_sends_an_upload_at_once_only_if_the_leader_must_act_on_it():
+    cluster, agent = start_machines()
+    cluster.run_until(lambda: count_prepared_ranks(cluster) == 4)
+    report = cluster.find_leader().machine.registry.agents[agent.info.process_id]
+    upload = replace(report.upload, snapshot=replace(report.upload.snapshot, local=False))
+    sealed = replace(upload, prepared=None, seal=Seal(b"digest"))
+    for changed, is_sent in [
+        (replace(sealed, seal=None), False),
+        (sealed, False),
+        (replace(sealed, seal=Seal(b"digest", sample=b"sample")), True),
+        (replace(sealed, snapshot=replace(sealed.snapshot, local=True)), True),
+        (replace(sealed, error="disk full"), True),
+        (upload, True),
+    ]:
+        relay = relay_machine.RelayMachine(cluster.config, ())
+        relay.handle_report(0.0, replace(report, counter=1, upload=None))
+        relay.handle_deadline(0.0)
+        relay.handle_report(0.0, replace(report, counter=2, upload=changed))
+        assert (relay.deadline == 0.0) == is_sent
 
 
 @pytest.mark.usefixtures("omit_samples")

@@ -1,6 +1,5 @@
 """Text for status and error messages."""
 
-import functools
 import re
 from collections.abc import Iterable, Mapping
 from functools import lru_cache
@@ -9,8 +8,7 @@ MAX_LISTED_NAMES = 8
 OTHER_ARCHIVE_ADVICE = "to archive this job, run it again with another --archive"
 
 
-@lru_cache(1 << 15)
-@functools.lru_cache(1 << 16)
+@lru_cache(1 << 16)
 def get_natural_order(name: str) -> tuple[str | int, ...]:
     """A sort key that puts "node2" before "node10"."""
     pairs = re.findall(r"(\D*)(\d*)", name)

@@ -40,6 +40,7 @@ BATCH_SECONDS_PER_WORKER = 2e-5
 SAMPLE_SECONDS_PER_WORKER = 200e-6
 MAX_SAMPLE_HEARTBEATS = 2.5
 """Within that time after a sample, an uneventful heartbeat only renews its process."""
+UPLOAD_FIELDS = frozenset(("upload", "reference", "part_digests", "local_snapshots"))
 KEEPALIVE_HEARTBEATS = 1.25
 """Above 1, so that a relay sends a message of its own only if all of its processes are silent."""
 
@@ -115,6 +116,8 @@ class RelayMachine:
         if names is not None:
             process.change_counter = report.counter
             process.field_counters.update(dict.fromkeys(names, report.counter))
+            if self._sample_seconds and _can_wait_for_heartbeat(report, names):
+                return
             self._unchanged_agent_ids.discard(process_id)
             is_urgent = not (
                 isinstance(report, AgentReport) and self._unchanged_agent_ids and not report.failure
@@ -258,6 +261,15 @@ class RelayMachine:
 def _choose_sample_seconds(config: JobConfig) -> float:
     seconds, heartbeat = SAMPLE_SECONDS_PER_WORKER * config.workers, config.heartbeat_seconds
     return min(seconds, MAX_SAMPLE_HEARTBEATS * heartbeat) if seconds > heartbeat else 0.0
+
+
+def _can_wait_for_heartbeat(report: ProcessReport, changed_names: list[str]) -> bool:
+    """Whether an upload has advanced to a stage that it leaves without the leader's help."""
+    if not (isinstance(report, AgentReport) and (upload := report.upload)):
+        return False
+    needs_leader = upload.seal and (upload.snapshot.local or upload.seal.sample)
+    is_uneventful = not (upload.prepared or upload.error or needs_leader)
+    return is_uneventful and bool(changed_names) and UPLOAD_FIELDS.issuperset(changed_names)
 
 
 def _lacks_leader(report: ProcessReport) -> bool:
