@@ -639,6 +639,6 @@ The first test of the table no longer shows that a worker maps its second buffer
 | `test_job_that_cannot_gain_is_never_gated` | The free core has its own test, which expects exactly one gated upload. Frequent failures are 20 s apart, not 30 s. | Gating starts at the second checkpoint, and may be partial. At 30 s, a gated upload is predicted to commit sooner than the test's paced one. |
 | `test_slow_ranks_get_more_time_only_if_a_recovery_finishes_the_attempt` | `test_upload_is_shorter_if_its_latency_costs_more` replaces it. | It asserted the deleted constants. |
 | The test of held commits and a generation's first | It asserts that there is no estimate, not that nothing is gated. | Gating no longer needs a sample. |
-| Two tests of the workers' estimate of an upload's delay | Deleted with that code | `test_upload_mode.py` tests the leader's estimate. Its totals contain no pauses, and it uses means. |
+| Two tests of the workers' estimate of an upload's delay | Deleted with that code | `test_upload_samples.py` has both for the leader's estimate. |
 | The forced gating of the cluster tests, the audit and the simulator | It gives a duration instead of a rate. | The durations equal those of the old rates, and the simulator keeps its timeout. |
 | `test_upload_behind_closed_gates_keeps_its_schedule` | It also runs with a duration. | |

@@ -14,7 +14,7 @@ into the median rank's waits within 36 or 48 s, limits that were derived for 400
 | A part that exceeds its waits | The late schedule, which has twice the peak rate | A steady rate from the start |
 | Receiver weights | The same reserve for every sender | A reserve in proportion to the machine's bytes |
 | The first gated checkpoint | The third, after a paced sample | The second, by the model. Its quiet steps are also the baseline of the first one's paced sample. |
-| A commit that something waits for | The schedule, which may now take minutes | `stepmark checkpoint`, a stop, a notice and a requested snapshot end the gating. The trial's checkpoint is paced. |
+| A commit that something waits for | The schedule, which may now take minutes | `stepmark checkpoint`, a stop, a drain and a requested snapshot end the gating. The trial's checkpoint is paced. |
 
 `upload_model.py` predicts the bytes that each machine sends during its steps, for three equally likely rates in the waits. The delay is 2 s for each GB of the
 worst machine, 4 s for each GB of the mean one, and 20 ms for each step. With no waits that gives 3.0 s at 400 MB and 13.6 s on the preemptible fleet, where
@@ -62,6 +62,7 @@ the holders is cheaper for each byte than a burst. That was [measured at 400 MB]
 |---|---|
 | The attempt's progress timeout | It had a constant of 48 s. It now adds the duration, and starts again without it when the gating ends. |
 | Leases of gates and checkpoints; the holders' timeouts | They depend on the step, or not on the upload. A paused stream has no timeout. |
+| A drain of a machine without a rank | It completes only after the open upload, so it now ends the gating. |
 | Local snapshots with three buffers | They continue during the upload. |
 | With one buffer | They wait for the commit. The model counts that. |
 | `worker.request_checkpoint()` during an upload | It ends the gating only once a local snapshot's permit lets it take its snapshot. Regular requests limit the later durations to 80% of their interval. |

@@ -11,7 +11,7 @@ GATED_SECONDS = 200.0
 
 def start_job(monkeypatch, **options):
     monkeypatch.setattr(UploadModes, "choose_gated_seconds", lambda *_: GATED_SECONDS)
-    cluster = start_cluster(step_count=100_000, options=options)
+    cluster = start_cluster(step_count=100_000, storage_nodes=4, options=options)
     agent = find_agent(cluster, 0)
     agent.transfers.upload_seconds = 1e6
     return cluster, agent
@@ -40,12 +40,13 @@ def test_requested_snapshot_ends_the_gating_of_the_previous_one(monkeypatch):
     assert agent.machine.directive.permit.attempt == attempt
 
 
-@pytest.mark.parametrize("action", ["checkpoint", "stop"])
+@pytest.mark.parametrize("action", ["checkpoint", "stop", "drain"])
 def test_command_ends_the_gating_and_restarts_the_timeout(monkeypatch, action):
     cluster, agent = start_paused_upload(monkeypatch)
     attempt = agent.machine.directive.permit.attempt
-    cluster.send_command(Command(action, step=cluster.get_committed_step() + 1))
+    machine = cluster.list_hosts("storage")[-1].name if action == "drain" else ""
+    cluster.send_command(Command(action, step=cluster.get_committed_step() + 1, machine=machine))
     cluster.run_for(1)
     permit = agent.machine.directive.permit
-    assert (permit.attempt, permit.gated_seconds) == (attempt, 0)
+    assert (permit.attempt, permit.gated_seconds, permit.hold) == (attempt, 0, action == "stop")
     cluster.run_until(lambda: cluster.list_events("abort"), timeout=30)

@@ -92,6 +92,10 @@ class Drains:
         }
         return self.plan
 
+    def is_waiting_for_attempt(self, number: int) -> bool:
+        """Whether that attempt may upload to a node of a drain, which then cannot complete."""
+        return self.plan.is_pending and number < self._first_attempt
+
     def update_record(
         self,
         record: ControlRecord,

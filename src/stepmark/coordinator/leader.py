@@ -286,6 +286,8 @@ class Leader:
             due |= record.needs_resharding()  # Until then, each recovery reads the old parts.
             self.moves.plan_batch(now, record, group, self.draining)
             hold = self._must_stop or is_moving or self.moves.needs_hold
+            if any(map(self.drains.is_waiting_for_attempt, group.checkpoints.list_open_attempts())):
+                group.checkpoints.end_gating()
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
 

@@ -63,9 +63,8 @@ class CheckpointAttempt:
 
     def end_gating(self) -> None:
         """The timeout starts again, because the upload may have paused for longer."""
-        if self.gated_seconds:
-            self.gated_seconds, self._progress = 0.0, ()
-            self.was_hurried = self.snapshot_time is not None
+        self.gated_seconds, self._progress = 0.0, ()
+        self.was_hurried = self.snapshot_time is not None
 
     def prepare_commit(
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True

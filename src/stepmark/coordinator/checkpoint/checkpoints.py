@@ -140,7 +140,7 @@ class Checkpoints(Committer):
             self.permit, self._next_attempt = self.get_next_permit(), None
             self._plan_gating(attempt, record)
         if is_awaited or hold or (self._next_attempt and not self._next_attempt.is_local):
-            self._end_gating(attempt)
+            self.end_gating()
         if self._is_reference_overdue(now, reports, hold):
             self.skip_reference_digests()
         permit, may_overlap = self.permit, is_local_due and not (due or hold)
@@ -184,6 +184,13 @@ class Checkpoints(Committer):
         if self.attempt:
             self.attempt.needs_references = False
 
+    def end_gating(self) -> None:
+        """The open attempt's upload is paced if it has yet to start, and otherwise unlimited."""
+        if (attempt := self.attempt) and attempt.gated_seconds:
+            attempt.end_gating()
+            if not attempt.was_hurried:
+                self._select_mode(is_gated=False)
+
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
         assert attempt.snapshot_time is not None
         measurements, is_gated = self._measurements, attempt.gated_seconds > 0
@@ -212,11 +219,6 @@ class Checkpoints(Committer):
             attempt.gated_seconds = measurements.upload_modes.choose_gated_seconds(model)
             measurements.update_costs()
         self._select_mode(is_gated=attempt.gated_seconds > 0)
-
-    def _end_gating(self, attempt: CheckpointAttempt) -> None:
-        if attempt.gated_seconds and attempt.snapshot_time is None:
-            self._select_mode(is_gated=False)
-        attempt.end_gating()
 
     def _select_mode(self, is_gated: bool) -> None:
         self._measurements.select_receiver_weights(is_gated)
