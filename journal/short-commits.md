@@ -99,3 +99,5 @@ For 3 GB on a file system in memory it took 5.0 and 5.2 s, against 4.4 and 4.7 s
 |---|---|
 | An idle machine encodes for a slow rank | It saves that rank a quarter of its bytes, and its encoding. After the run above, that is the most promising next step for C. |
 | A part counts as durable after `data_count` streams, or a lagging stream moves to another holder | Not tried. The first would shorten the mean time by about 8 s, as measured above. |
+| Less CPU time in the gated sender | One **measured** run of `checkpoint_cpu`, changed to 18+6, on a loaded host: the agent takes 646 ms gated and 523 ms ungated, and the holders 502 and 393 ms. The difference is credits, and the sorting of streams in each round. Removing all of it would save under a tenth of the 2.2 to 4 s that these VMs spend in their sockets and tunnels. |
+| Encoding during the steps, on the free core | The stripes take about a fifth of the sender's profile, and already run while it waits for credits. Only 32 MiB of parity may be ahead. |

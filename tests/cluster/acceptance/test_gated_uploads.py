@@ -112,6 +112,17 @@ def test_stop_ends_a_gated_upload(machines):
     machines.check_output()
 
 
+def test_checkpoint_command_ends_a_gated_upload(machines):
+    machines.run_until_upload_is_paused()
+    command = start_command(["checkpoint", *machines.connection_options], machines.root / "log")
+    try:
+        machines.check_gated_commit()  # The gate of rank 1 is still closed, and no rank holds.
+    finally:
+        command.kill()
+        command.wait()
+    assert machines.read_events("commit")[0]["gated_seconds"] == 0
+
+
 def test_step_longer_than_the_timeouts_aborts_no_gated_upload(machines):
     machines.run_until_upload_is_paused("--failure-timeout=3")
     time.sleep(15)
