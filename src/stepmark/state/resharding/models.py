@@ -46,7 +46,7 @@ def cover_models(
             key = structure.origins[index]
             raise MismatchError(
                 f"state key {key!r} is a ZeroRedundancyOptimizer, whose partitions depend on the "
-                f"worker count; merge them with worker.steps(..., reshard={{{key!r}: function}})"
+                f"worker count; reshard it with worker.steps(..., reshard={{{key!r}: function}})"
             )
         groups = (nodes[group[0]] for group in nodes[nodes[index].items[1][0]].items)
         if all(is_parallel(parameter[0]) for group in groups for parameter in group.items):

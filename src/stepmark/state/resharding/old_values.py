@@ -2,7 +2,8 @@
 
 import math
 import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from functools import reduce
 from typing import Any
 
 import msgspec
@@ -12,7 +13,14 @@ from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import MAPPINGS
 from stepmark.state.memory.ranges import copy_elements, get_address, view_memory
 from stepmark.state.resharding.parts import OldSnapshot
-from stepmark.state.snapshot.format import Array, Composite, Structure, compute_bounds
+from stepmark.state.snapshot.format import (
+    STATE_DICT_KINDS,
+    Array,
+    Composite,
+    Structure,
+    Value,
+    compute_bounds,
+)
 from stepmark.state.snapshot.paths import is_subpath, list_children
 from stepmark.state.snapshot.regions import allocate_array
 
@@ -69,6 +77,38 @@ class OldValues:
             low, _ = compute_bounds(shape, node.strides, node.itemsize)
             copy_elements(node, address, strides, get_address(buffer) - low, node.strides)
         return result
+
+    def read_entries(
+        self, rank: int, keys: Container[Any], path: Sequence[Any] = ()
+    ) -> dict[Any, Any]:
+        """Return the entries of the dict `self[rank]` that have one of `keys`, and read only those.
+
+        `path` has the keys that lead to an inner dict. One of over 1,000 entries may be read whole.
+        """
+        snapshot, value = self._find_value(rank)
+        remaining_path = list(path)
+        while (entries := self._list_entries(snapshot, value)) is not None and remaining_path:
+            value = entries[remaining_path.pop(0)]
+        if entries is None:
+            whole = snapshot.read_value(value, self._classes)
+            if not isinstance(whole := reduce(operator.getitem, remaining_path, whole), Mapping):
+                raise UsageError(
+                    f"read_entries needs a dict, but state key {self._key!r} of old rank {rank} "
+                    f"has a {type(whole).__name__} at path={path!r}"
+                )
+            return {key: item for key, item in whole.items() if key in keys}
+        selected = {key: item for key, item in entries.items() if key in keys}
+        items = snapshot.read_values(list(selected.values()), self._classes)
+        return dict(zip(selected, items, strict=True))
+
+    def _list_entries(self, snapshot: OldSnapshot, value: Value) -> dict[Any, Value] | None:
+        """Return the unread values of a mapping, or None for a packed one or any other value."""
+        node = snapshot.structure.nodes[value[0]] if type(value) is tuple else None
+        if isinstance(node, Composite) and node.kind in STATE_DICT_KINDS:
+            return self._list_entries(snapshot, node.items[0])
+        if not isinstance(node, Composite) or node.kind not in MAPPINGS or node.packed:
+            return None
+        return dict(zip(snapshot.read_values(node.keys, self._classes), node.items, strict=False))
 
     def _find_value(self, rank: int) -> tuple[OldSnapshot, Any]:
         if not -self._rank_count <= operator.index(rank) < self._rank_count:

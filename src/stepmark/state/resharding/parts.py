@@ -68,8 +68,12 @@ class OldSnapshot:
 
     def read_value(self, value: Value, classes: dict[str, type] | None = None) -> Any:
         """Return new objects. An object with `state_dict` appears as that dict."""
+        return self.read_values([value], classes)[0]
+
+    def read_values(self, values: list[Value], classes: dict[str, type] | None = None) -> list[Any]:
+        """The results keep the objects that they share."""
         structure = self.structure
-        indexes = sorted(list_descendants(structure, [value], follows_tables=False))
+        indexes = sorted(list_descendants(structure, values, follows_tables=False))
         arrays = [node for index in indexes if type(node := structure.nodes[index]) is Array]
         regions = {node.region: structure.regions[node.region] for node in arrays}
         buffers = {region: np.empty(size, np.uint8) for region, (_, size) in regions.items()}
@@ -77,7 +81,7 @@ class OldSnapshot:
         self.parts.read_ranges(self.rank, ranges)
         builder = _ShardBuilder(structure, classes)
         builder.build_nodes(indexes, {r: get_address(b) for r, b in buffers.items()}, {}, 1)
-        return builder.get_object(value)
+        return list(map(builder.get_object, values))
 
     def _read_bytes(self, offset: int, size: int) -> memoryview:
         buffer = memoryview(bytearray(size))

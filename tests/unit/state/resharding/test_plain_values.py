@@ -172,6 +172,41 @@ def test_read_rows_reads_only_those_rows():
     resize_ranks(parts, 6, create_table, create_functions=create_functions, read_result=check_rank)
 
 
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_read_entries_selects_entries_and_reads_no_other_array(is_packed):
+    def create_buckets(rank, world_size):
+        if is_packed:
+            return {index: -index for index in range(rank, 6000, world_size)}
+        return {("bucket", index): np.full(10_000, index) for index in range(rank, 24, world_size)}
+
+    def fill_buckets(state, rank, world_size):
+        state["table"]["buckets"] = create_buckets(rank, world_size)
+
+    def create_functions(rank, world_size):
+        def select_buckets(old):
+            keys, buckets = create_buckets(rank, world_size).keys(), {}
+            for old_rank in range(len(old)):
+                buckets |= old.read_entries(old_rank, keys, ["buckets"])
+            with pytest.raises(UsageError, match=r"'table' of old rank 0 has a list at path=\['n"):
+                old.read_entries(0, keys, ["names"])
+            with pytest.raises(KeyError, match="missing"):
+                old.read_entries(0, keys, ["missing"])
+            return {"buckets": buckets} | old.read_entries(0, ["names"])
+
+        return {"table": select_buckets}
+
+    def check_rank(state, rank, world_size):
+        expected = {"buckets": create_buckets(rank, world_size), "names": ["a"]}
+        np.testing.assert_equal(state["table"], expected)
+        assert sum(parts.read_sizes) < 8 * 240_000 / 2
+
+    def create_state(*_):
+        return {"table": {"names": ["a"]}}
+
+    parts = save_ranks(2, create_state, fill_buckets)
+    resize_ranks(parts, 3, create_state, create_functions=create_functions, read_result=check_rank)
+
+
 def test_result_of_another_shape_is_refused_only_for_an_array_that_steps_update_in_place():
     options = {"create_functions": lambda *_: {"table": lambda old: old[0]}}
     with pytest.raises(MismatchError, match=r"shape \(250, 64\), but .* shape \(333, 64\)"):

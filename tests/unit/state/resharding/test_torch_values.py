@@ -238,6 +238,24 @@ def test_zero_needs_a_function_that_merges_its_partitions():
         (index, index) for index in range(6)
     ]
 
+    def create_remembered_state(*_):
+        states.append(create_state())
+        return states[-1]
+
+    def select_partition(old):
+        optimizer = states[-1]["optimizer"]
+        own = {id(p) for group in optimizer.optim.param_groups for p in group["params"]}
+        parameters = [p for group in optimizer.param_groups for p in group["params"]]
+        indexes, entries = {i for i, p in enumerate(parameters) if id(p) in own}, {}
+        for rank in range(len(old)):
+            entries |= old.read_entries(rank, indexes, ["state"])
+        assert entries.keys() == indexes
+        return {"state": entries} | old.read_entries(0, ["param_groups"])
+
+    states, functions = [], {"optimizer": select_partition}
+    options = {"create_functions": lambda *_: functions, "read_result": read_moments}
+    assert resize_ranks(parts, 3, create_remembered_state, **options) == results
+
 
 def create_mesh(shape):
     return init_device_mesh("cpu", shape, mesh_dim_names=("outer", "inner")[: len(shape)])
