@@ -503,15 +503,17 @@ class RandomFaults:
     def _needs_bare_majority(self) -> bool:
         cluster = self._cluster
         return (
-            not self._has_old_member()
-            and keeps_quorum(cluster, None, False)
+            keeps_quorum(cluster, None, False)
             and not keeps_quorum(cluster, None, True)
+            and not self._has_old_member()
         )
 
     def _has_old_member(self) -> bool:
-        """The old image of a node that no record names as a member can hide no commit."""
+        """The old image of a node that no current record names as a member can hide no commit."""
+        checker = self._cluster.checker
         node_id = self._rolled_back and self._rolled_back.disk.state.node_id
-        return any(node_id in r.get_members() for r in self._cluster.checker.synced.values())
+        records = (r for version, r in checker.synced.items() if version >= checker.newest.version)
+        return any(node_id in record.get_members() for record in records)
 
     def _describe_missing_evidence(self) -> str:
         cluster = self._cluster
