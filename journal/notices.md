@@ -42,7 +42,7 @@ redundancy of checkpoints that were about to be retired from 7 to 8. I had suspe
 
 **Decision.**
 
-- An evacuation is *urgent* if some object would keep less than half of its redundancy, or the job is ending. Then nothing has changed.
+- An evacuation is *urgent* if some object would keep less than half of its redundancy, rounded down, or the job is ending. Then nothing has changed.
 - Otherwise no rewrite starts while the ranks wait for an upload, a read-back or a download, and only agents without a rank get one, if there are any.
 - The spare that is likely to get a draining rank downloads its part as soon as that is stored, as in an adoption. This gains
   most for a small part, whose upload ends early. The largest part overlaps only the read-back.

@@ -56,7 +56,7 @@ class Rewrites:
         self.last_error = ""
         """Of the last task, while there is more to do."""
         self.is_urgent = False
-        """An object would keep less than half of its redundancy without the leaving nodes."""
+        """Without the leaving nodes, an object keeps under half of its redundancy, rounded down."""
         self._context = context
         self._generation = generation
         self._allocate_attempt = allocate_attempt
@@ -159,7 +159,7 @@ class Rewrites:
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
         self._has_deadline = any(not leaving_nodes.isdisjoint(s.holders) for s in damaged)
         self.is_urgent = self._has_deadline and (
-            2 * min(map(storage.get_redundancy, damaged)) < storage.tolerance.domain_loss_count
+            min(map(storage.get_redundancy, damaged)) < storage.tolerance.domain_loss_count // 2
         )
         if self._has_deadline:
             _sort_by_urgency(damaged, examined, storage)
