@@ -184,7 +184,7 @@ class CheckpointAttempt:
             "commit_latency_seconds": latency_seconds,
             "mean_part_durable_seconds": durable_seconds,
             **self._upload_metrics,
-            "gated_seconds": self.gated_seconds,
+            "gated_seconds": 0.0 if first.held else self.gated_seconds,
         }
 
     @cached_property
