@@ -20,6 +20,7 @@ from stepmark.state.snapshot.format import (
     Composite,
     Scalar,
     Structure,
+    Value,
     get_node_index,
 )
 from stepmark.state.snapshot.origins import Origins, requires_target
@@ -115,9 +116,16 @@ def _remove_loaded_attributes(structure: Structure, owner_index: int) -> None:
         return
     indexes = list_descendants(structure, [(owner_index,)], follows_tables=False)
     tensor_indexes = {index for index in indexes if type(nodes[index]) is Array}
+
+    def is_kept(value: Value) -> bool:
+        descendants = list_descendants(structure, [value])
+        is_optimizer = type(value) is tuple and nodes[value[0]].kind == "optimizer"
+        if is_optimizer and not any(type(nodes[index]) is Array for index in descendants):
+            return False  # The local optimizer of ZeRO, on a rank whose partition is empty.
+        return tensor_indexes.isdisjoint(descendants)
+
     for node in (nodes[t.values[0]] for t in structure.attributes if t.owner == owner_index):
-        descendants = (list_descendants(structure, [item]) for item in node.items)
-        _select_entries(node, list(map(tensor_indexes.isdisjoint, descendants)))
+        _select_entries(node, list(map(is_kept, node.items)))
 
 
 def _select_entries(node: Composite, is_kept: list[bool]) -> None:

@@ -203,7 +203,8 @@ def test_module_and_optimizer_of_each_rank_are_repartitioned():
         torch.testing.assert_close(*moments, rtol=0, atol=0)
 
 
-def test_zero_needs_a_function_that_merges_its_partitions():
+@pytest.mark.parametrize("old_count", [2, 8], ids=["full", "empty partitions"])
+def test_zero_needs_a_function_that_merges_its_partitions(old_count):
     def create_state(*_):
         model = DistributedDataParallel(create_model(), init_sync=False)
         optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.Adam, lr=0.1)
@@ -227,7 +228,7 @@ def test_zero_needs_a_function_that_merges_its_partitions():
             i: round(entries[p]["exp_avg"].mean().item()) for i, p in parameters if p in entries
         }
 
-    parts = save_ranks(2, create_state, run_step)
+    parts = save_ranks(old_count, create_state, run_step)
     with pytest.raises(MismatchError, match="'optimizer' is a ZeroRedundancyOptimizer"):
         resize_ranks(parts, 3, create_state, replicated_keys=["optimizer"])
     functions = {"optimizer": merge_partitions}
