@@ -34,7 +34,7 @@ class MixedDataset:
         ):
             raise UsageError(
                 f"weights must have one positive number for each of the {len(datasets)} datasets, "
-                f"got {weights!r}"
+                f"got {weights!r:.500}"
             )
         self.datasets: list[Dataset | PackedDataset] = []
         self.shares: list[float] = []
@@ -47,9 +47,10 @@ class MixedDataset:
             else:
                 self.datasets.append(dataset)
                 self.shares.append(share)
-        if min(self.shares) < MIN_SHARE:
+        if (share := min(self.shares)) < MIN_SHARE:
             raise UsageError(
-                f"each weight must be at least {MIN_SHARE} of the sum, got {weights!r}"
+                f"each weight must be at least {MIN_SHARE} of the sum, but dataset "
+                f"{self.shares.index(share)} of {len(self.shares)} has {share:.3g}"
             )
 
 
