@@ -8,6 +8,7 @@ within each piece.
 
 from bisect import bisect_left
 from collections.abc import Iterator
+from itertools import islice, pairwise
 
 import numpy as np
 
@@ -61,6 +62,8 @@ class EpochWindows:
         self._before = before
         self._sizes = after - before
         self._stream_starts = compute_starts(self._sizes)
+        self._window_ends: dict[range, list[int]] = {}
+        """By lane, counted from the start of its share. The first is 0."""
 
     def generate_windows(
         self, lane: range, streams: range, counts: IntArray
@@ -69,8 +72,12 @@ class EpochWindows:
         share = range(*self._stream_starts[[lane.start, lane.stop]].tolist())
         if not share:
             return
-        bounds = compute_window_bounds(self.block_positions, share, self._window_blocks)
-        ends = self.block_positions[bounds].clip(share.start, share.stop) - share.start
+        if (ends := self._window_ends.get(lane)) is None:
+            bounds = compute_window_bounds(self.block_positions, share, self._window_blocks)
+            ends = (
+                self.block_positions[bounds].clip(share.start, share.stop) - share.start
+            ).tolist()
+            self._window_ends[lane] = ends
         sizes = self._sizes[lane.start : lane.stop]
         own = slice(streams.start - lane.start, streams.stop - lane.start)
         before = self._before[streams.start : streams.stop]
@@ -78,9 +85,9 @@ class EpochWindows:
         def has_unread(end: int) -> bool:
             return bool((before + deal_records(sizes, end)[own] > counts).any())
 
-        first = max(1, bisect_left(ends.tolist(), True, key=has_unread))
-        dealt = deal_records(sizes, int(ends[first - 1]))
-        for start, end in zip(ends[first - 1 : -1].tolist(), ends[first:].tolist(), strict=True):
+        first = max(1, bisect_left(ends, True, key=has_unread))
+        dealt = deal_records(sizes, ends[first - 1])
+        for start, end in pairwise(islice(ends, first - 1, None)):
             previous, dealt = dealt, deal_records(sizes, end)
             piece_sizes = dealt - previous
             if piece_sizes[own].any():
