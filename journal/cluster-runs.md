@@ -19,3 +19,4 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | The loss of 7 of 128 machines, and then 960 ranks on the others | 41 | [packed-ranks.md](packed-ranks.md#measurements), [leader-scaling.md](leader-scaling.md) |
 | Upload windows, on 68 machines, and a first attempt at the preemptible fleet | 72, of which 23 were idle | [short-commits.md](short-commits.md#on-68-machines) |
 | The preemptible fleet's parts, on 68 machines | 65, of which 16 went to an attempt that was ended | [preemptible-fleet.md](preemptible-fleet.md) |
+| The control plane, on 500 machines because 1,000 were not available | 131 | [large-fleet.md](large-fleet.md) |
