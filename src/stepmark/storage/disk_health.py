@@ -1,6 +1,6 @@
 """Decides when a disk counts as failed although its node still runs. No I/O happens here."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 STALL_TIMEOUTS = 4
 """A disk error removes the vote at once, so this is as long as the wait for a silent node."""
@@ -21,7 +21,7 @@ class DiskHealth:
         self._start_seconds: dict[Operation, float] = {}
         self._last_durations: dict[Operation, float] = {}
         self._refusal_end_seconds = 0.0
-        self._errors: dict[Operation, str] = {"read": "", "write": ""}
+        self._errors: dict[Operation, str] = dict.fromkeys(get_args(Operation), "")
 
     def observe_clock(self, now: float) -> None:
         if self._observed_time is not None:
@@ -47,7 +47,7 @@ class DiskHealth:
 
     def get_error(self) -> str:
         timeout_errors = filter(None, map(self.get_timeout_error, self._start_seconds))
-        write_error = self._errors["write"] or self._errors.get("store manifests")
+        write_error = self._errors["write"] or self._errors["store manifests"]
         return write_error or next(timeout_errors, "")
 
     def get_timeout_error(self, operation: Operation) -> str:
