@@ -277,6 +277,19 @@ def test_crashes_during_a_store_outage_do_not_fail_the_job():
     assert len(cluster.list_events("failure")) == 4
 
 
+def test_kills_of_agents_during_a_store_outage_do_not_fail_the_job():
+    cluster = start_cluster(workers=3)
+    cluster.store_outages.append(cluster.hosts)
+    for index in range(13):
+        cluster.run_for(3)
+        cluster.crash_node(agent := find_agent(cluster, index % 3))
+        cluster.start(agent.host)
+    cluster.run_for(3)
+    cluster.store_outages.clear()
+    cluster.run_to_end()
+    assert len(cluster.list_events("failure")) == 13
+
+
 def test_only_machine_that_cannot_reach_the_store_is_replaced():
     cluster = start_cluster(workers=4, spares=1)
     host = find_agent(cluster, 1).host

@@ -100,7 +100,15 @@ class RankGroup:
             lost = tuple(a.rank for key, a in self.assignments.items() if key not in agents)
             message = f"the agent of rank {join_names(lost)} exited or is silent"
             has_exited = self._context.registry.timed_out.keys().isdisjoint(self.assignments)
-            return FailureDiagnosis("lost", lost, message, error_type=EXTERNAL_KILL * has_exited)
+            # An outage of the store holds the job at one step, so kills there show no bug.
+            is_evidence = not (has_exited and any(report.store_error for report in self.reports))
+            return FailureDiagnosis(
+                "lost",
+                lost,
+                message,
+                is_evidence=is_evidence,
+                error_type=EXTERNAL_KILL * has_exited,
+            )
         seconds = SCAN_SECONDS_PER_RANK * len(self.reports)
         is_due = now - self._scan_time >= min(seconds, self._context.config.heartbeat_seconds)
         self.is_scanned = is_due or not self.is_running or self.has_failure()
