@@ -95,6 +95,5 @@ its connections. There an election took 1.1 to 1.2 s, and a standby's takeover 1
 
 ## Left
 
-- An agent's progress changes in every step, so its heartbeat still costs the leader a new `AgentReport`. Sending only the counter while a
-  rank steps normally would save most of that, but the straggler rules would then compare samples of different ages.
+- Reports are now sent as updates, and large jobs send fewer samples: see [leader-scaling.md](leader-scaling.md#the-second-pass).
 - "Relay" also names a storage node that passes a record on.
