@@ -629,6 +629,7 @@ The first test of the table no longer shows that a worker maps its second buffer
 | Test | Change | Why it is as strict |
 |---|---|---|
 | Two tests of whole reports in `test_relay_scenarios.py`; `test_invalid_frames.py` | They use `WholeReport` and `ReportUpdate`. | They assert the same: no idle process sends a field, and a change omits the environment and the upload. |
+| `test_record_and_tables_stay_bounded_while_machines_are_replaced` | Two tables get a limit of 2: the timeline's samples, which had 4, and the uploads' samples, which had 15. | Both are bounded, but filled only after the test's first samples. The permitted growth of 2 is unchanged. |
 | `list_durable_hosts` in `adoption_faults.py` | It counts only uploads of the open attempt. | That is what its docstring says. The leader's list of reports now also changes between ticks, so a test saw the committed attempt's uploads while they were being cleared. |
 | `test_lost_time_is_right_after_the_loss_of_two_leaders` | Four seeds instead of one. Their mean error has the old limit of one step. One run may be one step too high, or one too low for each failure. | The old limit held by luck: with the previous code, 3 of 16 seeds were 0.30 to 0.58 s too low against a limit of 0.3 s, and now 5 are, by up to 0.64 s. A single run's lower limit is wider. The other assertions hold for every seed. |
 

@@ -20,6 +20,7 @@ MACHINE_COUNT = 5
 SMALL_LIMITS = {
     "quorum.identities.MIN_FORMER_NODE_COUNT": 2,
     "coordinator.appointments.MAX_FORMER_MACHINES": 1,
+    "coordinator.checkpoint.upload_samples.SAMPLE_COUNT": 2,
     "coordinator.operations.DRAIN_EXPIRY_SECONDS": 5.0,
     "coordinator.recovery.failure_recorder.ENTRY_LIMIT_FACTOR": 1,
     "coordinator.recovery.failure_recorder.MAX_DEAD_MACHINES": 2,
@@ -28,7 +29,7 @@ SMALL_LIMITS = {
     "protocol.timeline.MAX_INTERRUPTIONS": 2,
     "protocol.timeline.MAX_LISTED_ITEMS": 2,
     "protocol.timeline.MAX_MACHINES": 2,
-    "protocol.timeline.MAX_SAMPLES": 4,
+    "protocol.timeline.MAX_SAMPLES": 2,
     "protocol.timeline.MAX_SPANS": 4,
     "quorum.record.MAX_RECORDED_LEADERS": 4,
 }
