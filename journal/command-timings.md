@@ -3,7 +3,8 @@
 ## Problem
 
 A command that is quick on four ranks can take minutes on 512. The aim was to time every reading
-command at both sizes and to fix the largest gap.
+command at both sizes and to fix the largest gap. The first sections are from before 0.4.0, and
+[the last](#the-commands-of-050) has the commands that 0.5.0 added.
 
 ## Method
 
@@ -20,7 +21,7 @@ import it into five real storage nodes, so the fragments and the record are the 
 event log is generated. The commands read the stopped run through `--dir`; reads over the network
 were not timed, and neither was a dataset of 20,000 shards, which no reading command touches.
 
-All figures are measured on tmpfs, on a shared 32-core AMD EPYC machine with a load average of 70 to
+These figures are measured on tmpfs, on a shared 32-core AMD EPYC machine with a load average of 70 to
 120. The load about doubles CPU times: the imports of `status` took 0.27 s while the machine was quiet.
 A first attempt on the disk was abandoned, because other writers saturated it. The figures therefore
 show CPU cost, not disk speed.
@@ -79,3 +80,86 @@ Reading an object starts one thread per fragment, about 0.8 ms per object. With 
 in the calling thread, the 4,096 output segments took 1.2 s instead of 4.1 to 4.8 s, and the archive
 of 128 ranks took 1.9 to 2.0 s instead of 3.3 to 3.7 s. Those threads also let a restore abandon a
 slow holder, and the cost is a few seconds for 512 ranks, so the read path is unchanged.
+
+## The commands of 0.5.0
+
+`records`, `audit`, `metrics` and a resize need a real job, which the synthetic archive is not.
+`python -m journal.experiments.job_command_timings DIRECTORY` runs two, and then times each command three times through `--dir`.
+
+| Job | Ranks | Input | State of each rank | Steps and checkpoints | Calls of `worker.log` | Logs |
+|---|---|---|---|---|---|---|
+| small | 4 | 10,000 records, batches of 64 | 10 arrays, 0.2 MB | 90, and 18 | 360 | 364 lines |
+| large | 16 | 1e9 records in 20,000 shards, batches of 4,096 | 2,000 arrays, 33 MB | 990, and 20 | 1.0 million, with 3 values each | 1.0 GB: 6.0 million generated lines of 64 ranks |
+
+These are measured wall seconds, best to worst, at commit 39c70106. Everything ran on 2 cores of a shared 32-core AMD EPYC machine with a load average
+of 55 to 120, which about doubles CPU times, and the files were in the page cache. No command was tuned on these jobs before the first timing, and `logs` was
+afterwards. Reads through `--join` and from an object store were not timed.
+
+| Command | Small | Large | Peak memory, large |
+|---|---|---|---|
+| `status` | 0.42 | 0.39 to 0.44 | At most 57 MB |
+| `checkpoints` | 0.27 to 0.42 | 0.41 to 0.43 | At most 57 MB |
+| `output`, which skips the metrics | 0.33 to 0.41 | 1.6 to 1.8 | At most 57 MB |
+| `records --step` | 0.52 to 0.67 | 1.5 to 1.7 | 101 MB |
+| `records --id` | 0.55 to 0.65 | 0.83 to 0.86 | 100 MB |
+| `audit` | 0.60 to 0.65 | 0.72 to 0.79 | 100 MB |
+| `audit --all-ranks` | 0.61 to 0.70 | 1.9 | 102 MB |
+| `metrics --format jsonl` | 0.29 to 0.37 | 5.5 to 5.8 | At most 57 MB |
+| `metrics --format csv` | 0.27 to 0.35 | 11.9 to 13.3 | At most 57 MB |
+| `metrics --format tensorboard` | 0.47 to 0.49 | 21.7 to 25.5 | 68 MB |
+| `report` | 0.30 to 0.32 | 6.4 to 6.7 | At most 57 MB |
+| `logs --rank 3` | 0.25 to 0.40 | 0.9 to 1.3 | 101 MB |
+| `logs` | 0.33 to 0.39 | 34.9 to 38.2 | 142 MB |
+| `logs --json` | 0.35 to 0.39 | 15.7 to 20.4 | 143 MB |
+| `export --format dcp`, which imports PyTorch | 4.3 to 4.7 | 4.8 to 5.6 | 619 MB |
+| `run --stop-at-step`: a resume, one step and the stop | 3.6 to 3.8 | 17.5 to 20.9 | |
+| The same with `--allow-change workers`, to half of the ranks | 2.9 to 3.3 | 10.6 to 12.5 | |
+| `check --workers 4 --steps 50` | 11.4 to 11.8 | 21.3 to 24.9 | |
+| The same with `--prestart`, which waits for the standbys before each fault | 17.9 to 18.6 | 28.2 to 28.6 | |
+
+A child inherits the script's peak of 57 MB, so smaller peaks are not known. The last four rows oversubscribe the two cores, and mostly
+time the start of processes. That is why a resize to fewer ranks is quicker than a resume.
+
+### The largest gap: `logs`
+
+The command decoded every entry into one set, and sorted it. Its memory was 2.8 times the logs' size, so 512 ranks with full logs of 32 MiB
+would have needed 45 GB (projected). Three alternating runs on the large job, at a load average of 120 to 180, gave the same output:
+
+| Measured | At 74afbe27 | With an external merge sort |
+|---|---|---|
+| Wall time, s | 111, 140, 105 | 30, 41, 33 |
+| Until the first line, s | 58, 66, 44 | 5.8, 6.5, 7.0 |
+| Peak memory | 2,801 MB | 142 MB |
+
+Each file is now decoded in one call, sorted, and appended to one temporary file in blocks of 32 KiB. A merge then holds one block of each file. The cost
+is temporary space of less than the logs' size, once they exceed 32 MiB. The text is also cheaper: the date is formatted once for each second, and
+control characters are escaped once for 256 entries. `--json` has neither cost, and fell from 54 s (one run) to 16 to 20 s, which is the gain of the sort alone.
+
+Merging the files as they are would need no temporary file, but a file is not sorted if a clock steps back or an old worker's last lines arrive late.
+Repeated entries would then not be adjacent. It would also hold a connection to every machine for as long as the reader takes. It was not built.
+
+The next gap is TensorBoard's writer, which [computes its checksums in Python](metrics.md). It is left as it is.
+
+### Start-up
+
+The reading commands imported the launcher and the progress bar. Those now load only when a command starts nodes.
+The table has the median and the range of 11 alternating runs on a job of 0.4.0, in seconds, at a load average of 56.
+
+| Measured | 0.4.0 | At 74afbe27 | With deferred imports |
+|---|---|---|---|
+| Modules that `status` imports | 501 | 543 | 433 |
+| `status` | 0.42 (0.31 to 0.47) | 0.45 (0.32 to 0.50) | 0.41 (0.30 to 0.46) |
+| `output` | 0.43 (0.32 to 0.47) | 0.46 (0.32 to 0.50) | 0.40 (0.25 to 0.46) |
+
+An earlier series at a load average of 135 had the medians 0.45, 0.46 and 0.35 s for `status`. The ranges overlap, so the count of modules is the firmer figure.
+
+### Bad input
+
+45 invalid calls of the new commands and options found three without a usable error, all now fixed:
+
+- `logs --rank 9` of 4 ranks printed nothing and exited 0.
+- `logs --copy-to ''` printed the logs instead.
+- A `--stop-at-step` beyond 64 bits ended in an `OverflowError`, as any integer option of a job could.
+
+`--allow-change workers@7` at step 90 is refused with the right remedy, but the message does not say that the step is wrong. A misspelled
+`--allow-change` name is ignored, because it may be a library's.
