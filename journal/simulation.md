@@ -52,6 +52,10 @@ None of those cases is within the reported redundancy. In 300 further seeds of s
 domains as its voters tolerate, and had restarted another voter before a commit could replace them. In 3 of the 27 a witness was lost too, and the
 others had named none. The simulated operator now fails the run unless more domains are lost or unconfirmed than the redundancy allows.
 
+At e4dfd156, seed 37,000,110 with memory faults waited for a quorum for good. That was the simulated operator's fault. Of four storage nodes, one was destroyed, one was being drained
+and one returned with an old disk image. A witness was destroyed too, and all machines restarted 1.7 s after a failover, before the new leader could replace either. The status rightly asked for
+`--accept-bare-majority`. The operator withheld it because a superseded record had named the old image as a member. It now considers only current records, and with that change the seed passes at that commit.
+
 A lone worker that hangs is replaced only after half an hour, because nobody waits for it. That is
 intended, so the injector hangs a worker only when there are two or more.
 
