@@ -5,67 +5,100 @@ Current figures are in [docs/performance.md](../docs/performance.md).
 
 The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the first that does the whole job.
 
-| File | Decision |
+## Control plane
+
+| File | Subject |
 |---|---|
 | [control-record.md](control-record.md) | Elections, old disks, relaying the record, output segments |
 | [coordinator-structure.md](coordinator-structure.md) | One owner for each field of the coordinator and the record |
 | [coordinator-load.md](coordinator-load.md) | The CPU time of coordinators; patches of the record |
+| [leader-scaling.md](leader-scaling.md) | The leader's traffic, time and memory with thousands of ranks |
+| [manifest-files.md](manifest-files.md) | Manifests as files outside the record |
 | [moving-coordinators.md](moving-coordinators.md) | Appointing coordinators, replacing all of them at once, and finding them |
 | [machine-relay.md](machine-relay.md) | One connection for each machine; muted standbys |
+| [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [whole-restart.md](whole-restart.md) | Restarting without a minority of the disks |
 | [voters.md](voters.md) | Which nodes vote; the simulator's seeds with uneven domains and copied disks |
+| [churn.md](churn.md) | What grows while machines come and go |
+| [launches.md](launches.md) | The lifetime of `--allow-change` and of requests; recording lost variables |
+| [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
+| [encryption.md](encryption.md) | Encryption by default |
+| [waits.md](waits.md) | Every wait, and what ends it |
+
+## Storage and redundancy
+
+| File | Subject |
+|---|---|
+| [coding.md](coding.md) | Code width; colocated against dedicated storage |
+| [wide-codes.md](wide-codes.md) | Codes that follow the size of the fleet |
+| [holder-sets.md](holder-sets.md) | Few, spread sets of holders |
 | [verified-commits.md](verified-commits.md) | Reading fragments back before a commit |
 | [changed-buffers.md](changed-buffers.md) | Comparing the bytes of an upload with their seal |
+| [delta-uploads.md](delta-uploads.md) | Not sending unchanged blocks |
+| [shared-content.md](shared-content.md) | Storing the bytes that ranks have in common once |
+| [background-archive.md](background-archive.md) | Milestones, and archiving in the background |
+| [archive-trust.md](archive-trust.md) | The classes and functions that an archive may name |
+
+## The cost of a checkpoint
+
+| File | Subject |
+|---|---|
+| [snapshot-pause.md](snapshot-pause.md) | The copy, and hiding it with write tracking |
+| [many-arrays.md](many-arrays.md) | Both pauses for a state of many arrays with small pages |
 | [checkpoint-cpu.md](checkpoint-cpu.md) | The passes over a checkpoint's bytes, and the CPU time of restarts |
-| [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
-| [lightning.md](lightning.md) | The adapter for PyTorch Lightning, and its step time |
-| [metrics.md](metrics.md) | Logged values inside the output stream |
-| [bad-nights.md](bad-nights.md) | Values that are not finite, `--stop-at-step`, and logs |
-| [encryption.md](encryption.md) | Encryption by default |
-| [cluster-runs.md](cluster-runs.md) | The questions that need many machines, and their cost |
-| [coding.md](coding.md) | Code width; colocated against dedicated storage |
+| [single-machine.md](single-machine.md) | Where C goes on one machine; the PyTorch baseline |
 | [upload-pacing.md](upload-pacing.md) | Pacing, priority and core isolation on real machines |
 | [gated-uploads.md](gated-uploads.md) | Uploading while ranks wait, and why C has not fallen yet |
-| [gated-torch.md](gated-torch.md) | Gated uploads under DDP and FSDP2 |
 | [gated-duration.md](gated-duration.md) | The duration of a gated upload, chosen by a model of the lost time |
+| [gated-torch.md](gated-torch.md) | Gated uploads under DDP and FSDP2 |
 | [short-commits.md](short-commits.md) | Windows for the gated uploads of wide codes; commits of gigabytes |
 | [even-ranks.md](even-ranks.md) | Even ranks and large collectives, against 0.2.0 |
 | [slow-machines.md](slow-machines.md) | Keeping fragments off the slowest machines |
-| [roles-by-speed.md](roles-by-speed.md) | Moving slow ranks, and storing on spares |
-| [move-gains.md](move-gains.md) | Which moves repay their cost |
-| [single-machine.md](single-machine.md) | Where C goes on one machine; the PyTorch baseline |
-| [snapshot-pause.md](snapshot-pause.md) | The copy, and hiding it with write tracking |
-| [many-arrays.md](many-arrays.md) | Both pauses for a state of many arrays with small pages |
-| [delta-uploads.md](delta-uploads.md) | Not sending unchanged blocks |
-| [shared-content.md](shared-content.md) | Storing the bytes that ranks have in common once |
 | [requested-checkpoints.md](requested-checkpoints.md) | Checkpoints that fall due during an upload |
-| [hedged-restores.md](hedged-restores.md) | Downloads on suspicion, and intervals from the first failure on |
-| [framework-loops.md](framework-loops.md) | `begin_step` and `end_step`, and the adapter for Hugging Face's `Trainer` |
-| [phases.md](phases.md) | Several loops in one job |
-| [preemptible-fleet.md](preemptible-fleet.md) | Where the time goes with states of gigabytes on 68 machines |
-| [prestart.md](prestart.md) | Running the job's set-up before its generation |
 | [local-snapshots.md](local-snapshots.md) | Snapshots in memory between checkpoints |
 | [disk-snapshots.md](disk-snapshots.md) | One snapshot buffer, and the others on the local disk, when memory is short |
-| [adopted-attempts.md](adopted-attempts.md) | Finishing the checkpoint that a lost machine interrupted |
-| [background-archive.md](background-archive.md) | Milestones, and archiving in the background |
-| [waits.md](waits.md) | Every wait, and what ends it |
-| [resizing.md](resizing.md) | The commit of another worker count, and verified byte ranges |
-| [resharding.md](resharding.md) | The state at another worker count; the DCP export |
+
+## Failures and recovery
+
+| File | Subject |
+|---|---|
 | [recovery.md](recovery.md) | Preloading and rank assignment |
 | [verified-resume.md](verified-resume.md) | Fresh processes and verified resumes |
 | [interrupts.md](interrupts.md) | The interrupts and reused processes that they replaced |
 | [standby-or-fork.md](standby-or-fork.md) | A standby process against a fork from a template |
-| [stored-timeline.md](stored-timeline.md) | Failures and their cost after the loss of the leader |
-| [smaller-faults.md](smaller-faults.md) | The smaller faults of 0.2.0, and the test of each |
-| [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job; store outages; the observed failure rate |
-| [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
+| [prestart.md](prestart.md) | Running the job's set-up before its generation |
+| [hedged-restores.md](hedged-restores.md) | Downloads on suspicion, and intervals from the first failure on |
+| [adopted-attempts.md](adopted-attempts.md) | Finishing the checkpoint that a lost machine interrupted |
+| [rank-replay.md](rank-replay.md) | Rejected: replaying only the lost rank from a log |
+| [notices.md](notices.md) | Moving data before a signalled machine exits |
+| [packed-ranks.md](packed-ranks.md) | Several ranks on a surviving machine |
 | [stragglers.md](stragglers.md) | When to wait and when to evict |
+| [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job; store outages; the observed failure rate |
+| [roles-by-speed.md](roles-by-speed.md) | Moving slow ranks, and storing on spares |
+| [move-gains.md](move-gains.md) | Which moves repay their cost |
+| [stored-timeline.md](stored-timeline.md) | Failures and their cost after the loss of the leader |
+
+## State
+
+| File | Subject |
+|---|---|
 | [saved-variables.md](saved-variables.md) | Restoring by origin, and saving the loop's variables |
 | [checked-variables.md](checked-variables.md) | Saving, checking or ignoring the variables outside the state |
 | [attributes.md](attributes.md) | Attributes that a `state_dict` omits, and changed arguments |
 | [never-guess-state.md](never-guess-state.md) | Each limit and fallback in `state/` |
 | [small-objects.md](small-objects.md) | Packing containers of small objects |
-| [exchange.md](exchange.md) | The collectives, against Gloo |
+| [object-keys.md](object-keys.md) | Keys that are objects, after a change of the code |
+| [changed-programs.md](changed-programs.md) | Replacing saved values only by key; what earlier releases' checkpoints need |
+| [early-refusals.md](early-refusals.md) | When to fail a job that cannot resume |
+| [phases.md](phases.md) | Several loops in one job |
+| [resizing.md](resizing.md) | The commit of another worker count, and verified byte ranges |
+| [resharding.md](resharding.md) | The state at another worker count; the DCP export |
+| [platforms.md](platforms.md) | CPython's object layout, and Python 3.15 |
+
+## Input
+
+| File | Subject |
+|---|---|
 | [shuffle-and-index.md](shuffle-and-index.md) | The computed shuffle and the shard index |
 | [large-index.md](large-index.md) | Indexing and reading 20,000 real files; skipping malformed records |
 | [parquet.md](parquet.md) | Reading Parquet in shuffled order |
@@ -73,51 +106,64 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [mix-order.md](mix-order.md) | Independent orders and exact weights in a mix |
 | [global-batches.md](global-batches.md) | The same batches with any number of workers, and where each record went |
 | [changed-input.md](changed-input.md) | Resuming with changed input |
+| [user-code-thread.md](user-code-thread.md) | Running transforms and user datasets in the step's thread |
 | [never-guess-input-and-worker.md](never-guess-input-and-worker.md) | Limits and fallbacks of the input, the worker and `check` |
+
+## Collectives, PyTorch and frameworks
+
+| File | Subject |
+|---|---|
+| [exchange.md](exchange.md) | The collectives, against Gloo |
+| [lazy-collectives.md](lazy-collectives.md) | Lazy connections, and the hypercube in large groups |
 | [pytorch.md](pytorch.md) | DistributedDataParallel with exact sums |
-| [never-guess-torch.md](never-guess-torch.md) | The limits and fallbacks of `TorchLoader` and of batch digests |
 | [sharded-training.md](sharded-training.md) | FSDP2, DTensors and their step times |
+| [torch-loader.md](torch-loader.md) | Resuming another library's loader |
+| [never-guess-torch.md](never-guess-torch.md) | The limits and fallbacks of `TorchLoader` and of batch digests |
 | [rank-variables.md](rank-variables.md) | torchrun's environment variables, and Accelerate |
 | [exported-weights.md](exported-weights.md) | Files for `from_pretrained`, and PEFT adapters |
-| [platforms.md](platforms.md) | CPython's object layout, and Python 3.15 |
-| [torch-loader.md](torch-loader.md) | Resuming another library's loader |
+| [framework-loops.md](framework-loops.md) | `begin_step` and `end_step`, and the adapter for Hugging Face's `Trainer` |
+| [lightning.md](lightning.md) | The adapter for PyTorch Lightning, and its step time |
+
+## Commands and monitoring
+
+| File | Subject |
+|---|---|
+| [metrics.md](metrics.md) | Logged values inside the output stream |
+| [bad-nights.md](bad-nights.md) | Values that are not finite, `--stop-at-step`, and logs |
 | [command-timings.md](command-timings.md) | Commands on large runs |
+| [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |
+
+## Measurements
+
+| File | Subject |
+|---|---|
 | [measuring.md](measuring.md) | How the benchmark measures and checks |
 | [cost-estimator.md](cost-estimator.md) | Estimators of C, and the checkpoints that they need |
+| [cluster-runs.md](cluster-runs.md) | The questions that need many machines, and their cost |
+| [preemptible-fleet.md](preemptible-fleet.md) | Where the time goes with states of gigabytes on 68 machines |
 | [peer-comparison.md](peer-comparison.md) | Lost time against PyTorch on 20 machines |
 | [comparison-64.md](comparison-64.md) | Lost time against PyTorch at 64 ranks, and against earlier versions |
 | [projection-check.md](projection-check.md) | The projection against runs with 200 random faults, beside 0.4.0 |
-| [rank-replay.md](rank-replay.md) | Rejected: replaying only the lost rank from a log |
 | [two-level-validation.md](two-level-validation.md) | The two-level projection against a long run |
-| [launches.md](launches.md) | The lifetime of `--allow-change` and of requests; recording lost variables |
+| [earlier-measurements.md](earlier-measurements.md) | Figures of earlier code, with the runs on 512 workers |
+
+## Tests and reviews
+
+| File | Subject |
+|---|---|
 | [simulation.md](simulation.md) | The simulator and the bugs that it found |
 | [programs.md](programs.md) | Testing resumes with many programs |
 | [audit.md](audit.md) | Audits of the promises |
+| [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
 | [known-wrong-results.md](known-wrong-results.md) | The test of each wrong result of 0.2.0, and a trial of the migration |
+| [smaller-faults.md](smaller-faults.md) | The smaller faults of 0.2.0, and the test of each |
 | [upgraded-programs.md](upgraded-programs.md) | Resuming the programs that 0.2.0 interrupted; `--allow-change state` |
-| [object-keys.md](object-keys.md) | Keys that are objects, after a change of the code |
-| [changed-programs.md](changed-programs.md) | Replacing saved values only by key; what earlier releases' checkpoints need |
-| [early-refusals.md](early-refusals.md) | When to fail a job that cannot resume |
-| [user-code-thread.md](user-code-thread.md) | Running transforms and user datasets in the step's thread |
-| [archive-trust.md](archive-trust.md) | The classes and functions that an archive may name |
-| [manifest-files.md](manifest-files.md) | Manifests as files outside the record |
-| [leader-scaling.md](leader-scaling.md) | The leader's traffic, time and memory with thousands of ranks |
-| [wide-codes.md](wide-codes.md) | Codes that follow the size of the fleet |
-| [holder-sets.md](holder-sets.md) | Few, spread sets of holders |
-| [notices.md](notices.md) | Moving data before a signalled machine exits |
-| [packed-ranks.md](packed-ranks.md) | Several ranks on a surviving machine |
-| [churn.md](churn.md) | What grows while machines come and go |
-| [lazy-collectives.md](lazy-collectives.md) | Lazy connections, and the hypercube in large groups |
-| [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [library-review.md](library-review.md) | Library assumptions |
-| [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |
 | [shared-logic.md](shared-logic.md) | Repeated logic, retries, options and internal names |
 | [test-suite.md](test-suite.md) | The tests' time on 2 cores |
 
-| File | Reference material |
-|---|---|
-| [earlier-measurements.md](earlier-measurements.md) | Figures of earlier code, with the runs on 512 workers |
+## Experiments and bugs
 
 `experiments/` holds the scripts and the rejected designs. Run one from the repository root with
 `python -m journal.experiments.NAME`.
