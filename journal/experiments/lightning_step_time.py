@@ -1,21 +1,18 @@
 """The time of an optimizer update under Lightning alone and under Stepmark.
 
-python lightning_step_time.py RANKS WIDTH
-stepmark run lightning_step_time.py:train --workers RANKS --dir run -- RANKS WIDTH
+python journal/experiments/lightning_step_time.py REPEATS WORKERS WIDTH UPDATES
 """
 
 import functools
 import os
-import statistics
 import sys
 import time
 
 import lightning
 import torch
+from launcher_comparison import compare_launchers, print_update_time
 from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
-
-from stepmark.integrations.lightning import Trainer
 
 
 class Model(lightning.LightningModule):
@@ -23,14 +20,6 @@ class Model(lightning.LightningModule):
         super().__init__()
         self.layers = nn.Sequential(*(nn.Linear(width, width) for _ in range(4)))
         self.times = []
-
-    def on_train_batch_start(self, batch, batch_index):
-        """Give all threads of a rank one core, and wait until the standbys have imported."""
-        if (self.current_epoch, batch_index) == (0, 6):
-            core = sorted(os.sched_getaffinity(0))[self.global_rank]
-            for thread_id in os.listdir("/proc/self/task"):
-                os.sched_setaffinity(int(thread_id), [core])
-            time.sleep(12 if isinstance(self.trainer, Trainer) else 0)
 
     def training_step(self, batch, batch_index):
         if batch_index % 2 == 0:
@@ -43,24 +32,27 @@ class Model(lightning.LightningModule):
         return torch.optim.AdamW(self.parameters())
 
 
-def fit_model(create_trainer):
-    rank_count, width = map(int, sys.argv[1:])
+def fit_model(create_trainer, rank_count):
+    width, updates = map(int, sys.argv[-2:])
     lightning.seed_everything(0)
-    torch.set_num_threads(1)
-    dataset = TensorDataset(torch.randn(rank_count * 128 * 2 * 12, width))
+    dataset = TensorDataset(torch.randn(rank_count * 128 * 2 * updates, width))
     options = {"logger": False, "enable_progress_bar": False, "enable_checkpointing": False}
     trainer = create_trainer(
-        accelerator="cpu", devices=rank_count, max_epochs=2, accumulate_grad_batches=2, **options
+        accelerator="cpu", devices=rank_count, max_epochs=1, accumulate_grad_batches=2, **options
     )
     trainer.fit(model := Model(width), DataLoader(dataset, 128, shuffle=True))
-    seconds = [end - start for start, end in zip(model.times[5:], model.times[6:], strict=False)]
     if trainer.is_global_zero:
-        print(f"median update: {1000 * statistics.median(seconds):.2f} ms")
+        print_update_time(model.times)
 
 
 def train(worker):
-    fit_model(functools.partial(Trainer, worker))
+    from stepmark.integrations.lightning import Trainer
+
+    fit_model(functools.partial(Trainer, worker), worker.world_size)
 
 
 if __name__ == "__main__":
-    fit_model(lightning.Trainer)
+    if "RANK" in os.environ:
+        fit_model(lightning.Trainer, int(os.environ["WORLD_SIZE"]))
+    else:
+        compare_launchers(__file__, *sys.argv[1:])

@@ -3,7 +3,7 @@
 import copy
 import math
 from collections.abc import Callable, Collection
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
 import msgspec
@@ -12,11 +12,13 @@ from torch.utils.data import IterableDataset
 
 from stepmark.data.batch import Batch
 from stepmark.data.digests import compute_batch_digest, compute_value_digest
-from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.errors import DataError
 from stepmark.integrations.torch.compat.endless_epochs import discard_batches
 from stepmark.integrations.torch.epoch_reader import END, LoaderEpochReader
-from stepmark.integrations.torch.generator_use import preserve_global_generators
+from stepmark.integrations.torch.generator_use import (
+    preserve_global_generators,
+    select_changed_states,
+)
 from stepmark.integrations.torch.loader_components import (
     choose_order_seed,
     has_own_order,
@@ -119,6 +121,12 @@ class LoaderBatchReader:
                 return batch
         return None
 
+    def activate_pass(self) -> AbstractContextManager[None]:
+        """Swap the generators once for several reads of one epoch. The block must not draw."""
+        if (epoch := locate_step(self.cursor, self.step)[0]) != self._epoch:
+            self._begin_epoch(LoaderPosition(epoch))
+        return self._epoch_reader.activate_pass()
+
     def _read_in_epoch(
         self, report_progress: Callable[[int, int], None], has_step: Callable[[bool], bool]
     ) -> Batch | None:
@@ -130,8 +138,8 @@ class LoaderBatchReader:
             self._save_position(epoch, index)
         may_end = self._is_iterable or self._epoch_reader.has_ended or index >= (self._length or 0)
         states = get_global_states() if self.shares_generators else {}
-        with record_draws(GENERATOR_NAMES if states else ()) as drawn_names:
-            records = self._epoch_reader.read_records(may_end)
+        records = self._epoch_reader.read_records(may_end)
+        drawn_states = select_changed_states(states)
         # A sampler or a curriculum may give this epoch another length than the first.
         if records is END and not may_end and index < (length := get_length(self.loader) or 0):
             raise DataError(f"the loader ended at step {self.step}, before its len() of {length}")
@@ -153,9 +161,8 @@ class LoaderBatchReader:
                         f"the loader changed the batch of step {self.step} when it ended, and "
                         "copy.deepcopy cannot copy that batch; yield a new object for each batch"
                     )
-            drawn_packages = [name.partition(".")[0] for name in sorted(drawn_names)]
-            cursor.samples[self.step] = digest, {name: states[name] for name in drawn_packages}
-        if not drawn_names:
+            cursor.samples[self.step] = digest, drawn_states
+        if not drawn_states:
             cursor.checksum = compute_value_digest((cursor.checksum, digest))
         self.step += 1
         return batch

@@ -50,7 +50,7 @@ class LoaderEpochReader:
         with self._sampler_state.activate(), self._generators.activate():
             set_epoch(loader, epoch)
             self._iterator = self._create_iterator(cursor, position)
-        self.has_ended = False
+        self.has_ended = self._is_active = False
         # With persistent_workers, the loop's own iter(loader) would reset and reuse this iterator.
         self._iterator._reset = _replace_iterator
 
@@ -58,7 +58,7 @@ class LoaderEpochReader:
         """Return the next batch, or END."""
         if self.has_ended:
             return END
-        with self._activate_pass():
+        with self.activate_pass():
             if may_end:  # The state of an exhausted loader would resume at the next epoch.
                 self._copy_state()
             records: Any = next(self._iterator, END)
@@ -75,7 +75,7 @@ class LoaderEpochReader:
 
     def save_state(self) -> dict[str, Any]:
         if not self._saved_state:
-            with self._activate_pass():
+            with self.activate_pass():
                 self._copy_state()
         return self._saved_state
 
@@ -97,13 +97,21 @@ class LoaderEpochReader:
         self._loader.load_state_dict({})  # Releases the loader's reference to the iterator.
 
     @contextmanager
-    def _activate_pass(self) -> Iterator[None]:
+    def activate_pass(self) -> Iterator[None]:
+        """Put the pass's generators in place of the loop's. A nested call changes nothing."""
+        if self._is_active:
+            yield
+            return
         self._loader._iterator = self._iterator  # The loop may have iterated over the loader.
         with (
             self._sampler_state.activate(),
             self._generators.activate() if self._has_own_order else nullcontext(),
         ):
-            yield
+            self._is_active = True
+            try:
+                yield
+            finally:
+                self._is_active = False
 
     def _copy_state(self) -> None:
         self._saved_state = self._saved_state or copy.deepcopy(self._loader.state_dict())

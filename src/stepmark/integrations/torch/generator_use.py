@@ -31,6 +31,20 @@ def preserve_global_generators() -> Iterator[None]:
         set_global_states(states)
 
 
+def select_changed_states(states: dict[str, Any]) -> dict[str, Any]:
+    """Return the entries of `get_global_states` whose generator has changed since, by name."""
+    current = get_global_states() if states else {}
+    return {name: states[name] for name in sorted(states) if _differs(states[name], current[name])}
+
+
+def _differs(left: Any, right: Any) -> bool:
+    if type(left) is dict:
+        return left.keys() != right.keys() or any(_differs(left[k], right[k]) for k in left)
+    if type(left) is np.ndarray:
+        return bool(left.tobytes() != right.tobytes())
+    return not left.equal(right) if type(left) is torch.Tensor else bool(left != right)
+
+
 class EpochGenerators:
     """The global generators as a loader sees them in this process."""
 

@@ -1,6 +1,7 @@
 """Lets a torchdata StatefulDataLoader take the place of stepmark.Loader."""
 
 from collections.abc import Callable, Collection
+from contextlib import AbstractContextManager
 from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
@@ -135,6 +136,10 @@ class TorchLoader:
         if self._batch is None:
             raise EndOfInput
         return self._batch
+
+    def activate_pass(self) -> AbstractContextManager[None]:
+        """See LoaderBatchReader.activate_pass."""
+        return self._get_reader().activate_pass()
 
     def get_cursor(self) -> object:
         return self._reader and self._reader.save_cursor()

@@ -1,6 +1,7 @@
 """The input of a framework that accumulates gradients: one batch for each optimizer update."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -57,18 +58,9 @@ class WindowLoader:
 
     def fetch_batch(self) -> Batch:
         epoch, first_index = self.locate_step(self._step)
-        microbatches = []
-        for index in range(first_index, min(first_index + self._window_size, self._epoch_length)):
-            try:
-                microbatch = self._loader.fetch_batch(is_local=True)
-            except EndOfInput:
-                microbatch = None
-            if microbatch is None or microbatch.epoch != epoch:
-                raise DataError(
-                    f"the training loader ended after {index} batches of epoch {epoch}; it must "
-                    f"have {self._epoch_length} batches in every epoch and on every rank"
-                )
-            microbatches.append(microbatch.records)
+        indexes = range(first_index, min(first_index + self._window_size, self._epoch_length))
+        with self._loader.activate_pass():
+            microbatches = [self._fetch_microbatch(epoch, index) for index in indexes]
         self._step += 1
         return Batch(self._step - 1, epoch, NO_IDS, microbatches)
 
@@ -83,6 +75,15 @@ class WindowLoader:
 
     def close(self) -> None:
         self._loader.close()
+
+    def _fetch_microbatch(self, epoch: int, index: int) -> Any:
+        with suppress(EndOfInput):
+            if (microbatch := self._loader.fetch_batch(is_local=True)).epoch == epoch:
+                return microbatch.records
+        raise DataError(
+            f"the training loader ended after {index} batches of epoch {epoch}; it must "
+            f"have {self._epoch_length} batches in every epoch and on every rank"
+        )
 
     def _check_position_settings(self) -> None:
         saved, current = (
