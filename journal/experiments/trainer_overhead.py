@@ -1,14 +1,13 @@
-"""Times the updates of a Trainer under torchrun and under Stepmark, alternately.
+"""Times the updates of a Trainer under torchrun and under Stepmark.
 
-python journal/experiments/trainer_overhead.py REPEATS WORKERS WIDTH LAYERS LENGTH UPDATES
+python journal/experiments/trainer_overhead.py WORKERS WIDTH LAYERS LENGTH UPDATES
 """
 
 import os
 import sys
 import tempfile
-import time
 
-from launcher_comparison import compare_launchers, print_update_time
+from launcher_comparison import TurnTimer, compare_launchers
 
 
 def run_trainer(attach):
@@ -21,12 +20,11 @@ def run_trainer(attach):
         TrainingArguments,
     )
 
-    class Timer(TrainerCallback):
-        def __init__(self):
-            self.times = []
+    turns = TurnTimer()
 
+    class Timer(TrainerCallback):
         def on_step_begin(self, *args, **kwargs):
-            self.times.append(time.perf_counter())
+            turns.begin_update()
 
     width, layers, length, updates = map(int, sys.argv[-4:])
     arguments = TrainingArguments(
@@ -45,15 +43,13 @@ def run_trainer(attach):
     trainer = Trainer(GPT2LMHeadModel(config), arguments, train_dataset=dataset, callbacks=[timer])
     attach(trainer)
     trainer.train()
-    if trainer.is_world_process_zero():
-        print_update_time(timer.times)
 
 
 def train(worker):
     from stepmark.integrations.transformers import attach_trainer, init_process_group
 
     init_process_group(worker)
-    run_trainer(lambda trainer: attach_trainer(worker, trainer))
+    run_trainer(lambda trainer: attach_trainer(worker, trainer, process_local=["turns"]))
 
 
 if __name__ == "__main__":
