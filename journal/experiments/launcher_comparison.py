@@ -80,6 +80,7 @@ def compare_launchers(script, workers, *sizes):
     plain = statistics.median(plain for plain, _ in pairs)
     lower, median, upper = statistics.quantiles([own - plain for plain, own in pairs])
     print(
-        f"{os.path.basename(script)} {workers} {' '.join(sizes)}: torchrun {plain:.1f} ms, Stepmark "
-        f"{median:+.2f} ms ({median / plain:+.1%}), quartiles {lower:+.2f} to {upper:+.2f} ms"
+        f"{os.path.basename(script)} {workers} {' '.join(sizes)}: torchrun {plain:.1f} ms, "
+        f"Stepmark {median:+.2f} ms ({median / plain:+.1%}), "
+        f"quartiles {lower:+.2f} to {upper:+.2f} ms"
     )

@@ -40,7 +40,9 @@ def compare_runs(workers):
             kills = [[step, index % workers] for index, step in enumerate(steps, first_step)]
             result, events = run_job(Path(directory, f"kills-{first_step}"), workers, kills)
             restores = [event["step"] for event in events if event["event"] == "assignment"]
-            verdict = "IDENTICAL" if result == expected else "DIFFERENT"
+            names = [name for name, value in expected[0].items() if result[0][name] != value]
+            names += ["metrics"] * (result[1] != expected[1])
+            verdict = f"DIFFERENT {names}" if names else "IDENTICAL"
             print(
                 f"{verdict}: {workers} ranks, {step_count} steps, kills {kills}, starts {restores}"
             )

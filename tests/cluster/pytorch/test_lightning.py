@@ -14,6 +14,7 @@ import pytest
 from stepmark import UsageError, Worker
 from tests.cluster.harness import FRAMEWORK_TIMEOUT_SECONDS, read_command_output, run_command
 from tests.cluster.pytorch.gates import REPOSITORY
+from tests.cluster.pytorch.local_loop import LocalLoop
 from tests.ports import allocate_port_ranges
 
 pytestmark = pytest.mark.skipif(not find_spec("lightning"), reason="needs lightning")
@@ -93,22 +94,26 @@ def test_example_exports_its_weights(cluster, tmp_path, monkeypatch):
     assert f"FINAL step 96 {digest}" in cluster.read_log()
 
 
-@pytest.mark.parametrize(
-    ("arguments", "name"),
-    [
-        ({"strategy": "ddp_spawn"}, "strategy='ddp_spawn'"),
-        ({"accelerator": "gpu"}, "accelerator='gpu'"),
-        ({"devices": 3}, "devices=3"),
-        ({"max_time": "00:01:00:00"}, "max_time"),
-        ({"reload_dataloaders_every_n_epochs": 1}, "reload_dataloaders_every_n_epochs"),
-        ({"val_check_interval": "00:00:10:00"}, "val_check_interval"),
-    ],
-)
-def test_unsupported_option_is_refused_by_name(arguments, name, tmp_path):
-    from stepmark.integrations.lightning import Trainer
-    from tests.cluster.pytorch.lightning_jobs import Classifier, PointData
+def test_job_that_could_not_resume_is_refused_by_name(monkeypatch, tmp_path):
+    """One test has all cases, because each process takes seconds to import Lightning."""
+    from stepmark.integrations.lightning import Trainer, steps
+    from tests.cluster.pytorch import lightning_refusals as cases
 
+    monkeypatch.setattr(steps, "open_loop", LocalLoop)
     worker = Mock(Worker, world_size=1, rank=0, unverified=lambda: lambda function: function)
-    with pytest.raises(UsageError, match=name):
-        trainer = Trainer(worker, default_root_dir=tmp_path, max_epochs=1, **arguments)
-        trainer.fit(Classifier({}), PointData({}))
+
+    def fit_model(model=None, loader=None, ckpt_path=None, **arguments):
+        defaults = {"max_epochs": 2, "logger": False, "enable_progress_bar": False}
+        trainer = Trainer(worker, default_root_dir=tmp_path, **defaults | arguments)
+        loader = cases.DataLoader(cases.RECORDS) if loader is None else loader
+        trainer.fit(model or cases.Model(), loader, ckpt_path=ckpt_path)
+        return trainer
+
+    hook_cases = [({"model": cases.Model(hook)}, name) for hook, name in cases.REFUSED_HOOKS]
+    for arguments, name in cases.REFUSED_ARGUMENTS + hook_cases:
+        with pytest.raises(UsageError, match=name):
+            fit_model(**arguments)
+    trainer = fit_model()
+    assert trainer.global_step == 8
+    with pytest.raises(UsageError, match="fit was called twice"):
+        trainer.fit(cases.Model())

@@ -1,5 +1,6 @@
-"""A Trainer that could not resume is refused by name, before its first step."""
+"""A Trainer that could not resume is refused by name."""
 
+import functools
 import os
 from importlib import metadata
 from types import SimpleNamespace
@@ -8,9 +9,15 @@ from unittest import mock
 import pytest
 
 from stepmark.errors import UsageError
+from tests.cluster.pytorch.local_loop import LocalLoop
 
 torch = pytest.importorskip("torch")
 transformers = pytest.importorskip("transformers")
+
+
+class Model(torch.nn.Linear):
+    def forward(self, input):
+        return {"loss": super().forward(input).sum()}
 
 
 class Stream(torch.utils.data.IterableDataset):
@@ -27,16 +34,17 @@ class SizedStream(Stream):
 def run_trainer(monkeypatch, tmp_path):
     from accelerate import state
 
-    from stepmark.integrations.transformers import attach_trainer
+    from stepmark.integrations.transformers import adapter, attach_trainer
 
+    monkeypatch.setattr(adapter, "open_loop", LocalLoop)
     for cls in (state.PartialState, state.AcceleratorState, state.GradientState):
         monkeypatch.setattr(cls, "_shared_state", {})
 
     def run(world_size=1, dataset=(0,), cls=None, checkpoint=None, **options):
-        arguments = transformers.TrainingArguments(tmp_path, use_cpu=True, max_steps=1, **options)
+        arguments = transformers.TrainingArguments(tmp_path, use_cpu=True, max_steps=2, **options)
         cls = cls or transformers.Trainer
-        trainer = cls(torch.nn.Linear(1, 1), arguments, train_dataset=dataset)
-        attach_trainer(SimpleNamespace(world_size=world_size), trainer)
+        trainer = cls(Model(1, 1), arguments, train_dataset=dataset)
+        attach_trainer(SimpleNamespace(world_size=world_size, rank=0), trainer)
         trainer.train(checkpoint)
 
     with mock.patch.dict(os.environ):
@@ -56,6 +64,25 @@ def run_trainer(monkeypatch, tmp_path):
 def test_unsupported_option_is_refused(run_trainer, options, message):
     with pytest.raises(UsageError, match=message):
         run_trainer(**options)
+
+
+def test_change_that_a_resume_cannot_repeat_is_refused(run_trainer):
+    class ChangingTrainer(transformers.Trainer):
+        def training_step(self, *arguments):
+            *owner_names, name = path.split(".")
+            setattr(functools.reduce(getattr, owner_names, self), name, value)
+            return super().training_step(*arguments)
+
+    dataset = [{"input": torch.ones(1)}] * 32
+    for path, value, message in [  # noqa: B007
+        ("control.should_epoch_stop", True, "should_epoch_stop inside epoch 0"),
+        ("state.max_steps", 3, "raised state.max_steps"),
+        ("args.gradient_accumulation_steps", 2, "changed gradient_accumulation_steps"),
+        ("callback_handler.callbacks", [], "added or removed a callback"),
+        ("lr_scheduler", mock.Mock(get_last_lr=lambda: [0.0]), "replaced trainer.lr_scheduler"),
+    ]:
+        with pytest.raises(UsageError, match=message):
+            run_trainer(dataset=dataset, cls=ChangingTrainer, save_strategy="no")
 
 
 def test_own_loop_is_refused(run_trainer):
