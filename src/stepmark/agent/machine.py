@@ -341,6 +341,7 @@ class AgentMachine:
             is_resize_pending=directive.is_resize_pending,
             forecast=worker.early.forecast if worker.early else None,
             resident_index=self.get_resident_index(),
+            job_id=directive.job_id,
         )
         return [] if worker.directive == previous else [worker.directive]
 

@@ -61,6 +61,7 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     """Without an assignment, it lets the process call the job's function at once."""
     resident_index: int | None = None
     """If set, no other buffer may be prefaulted: the machine may lack the memory."""
+    job_id: int = 0
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):

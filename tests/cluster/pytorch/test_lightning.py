@@ -94,20 +94,45 @@ def test_example_exports_its_weights(cluster, tmp_path, monkeypatch):
     assert f"FINAL step 96 {digest}" in cluster.read_log()
 
 
-def test_job_that_could_not_resume_is_refused_by_name(monkeypatch, tmp_path):
-    """One test has all cases, because each process takes seconds to import Lightning."""
+@pytest.fixture
+def fit_model(monkeypatch, tmp_path):
+    """Run in this process, without checkpoints."""
     from stepmark.integrations.lightning import Trainer, steps
     from tests.cluster.pytorch import lightning_refusals as cases
 
     monkeypatch.setattr(steps, "open_loop", LocalLoop)
     worker = Mock(Worker, world_size=1, rank=0, unverified=lambda: lambda function: function)
+    worker._session.link.directive.job_id = 1
 
-    def fit_model(model=None, loader=None, ckpt_path=None, **arguments):
+    def fit(model=None, loader=None, ckpt_path=None, **arguments):
         defaults = {"max_epochs": 2, "logger": False, "enable_progress_bar": False}
         trainer = Trainer(worker, default_root_dir=tmp_path, **defaults | arguments)
         loader = cases.DataLoader(cases.RECORDS) if loader is None else loader
         trainer.fit(model or cases.Model(), loader, ckpt_path=ckpt_path)
         return trainer
+
+    return fit
+
+
+def test_restart_from_step_0_replaces_its_own_files_and_no_others(fit_model, tmp_path):
+    from tests.cluster.pytorch.lightning_refusals import Model
+
+    def fail_in_second_epoch(trainer):
+        if trainer.current_epoch:
+            raise ZeroDivisionError
+
+    (directory := tmp_path / "checkpoints").mkdir()
+    (directory / "epoch=1-step=8.ckpt").touch()
+    with pytest.raises(ZeroDivisionError):
+        fit_model(Model(fail_in_second_epoch))
+    assert (directory / "epoch=0-step=4.ckpt").exists()
+    fit_model()
+    assert sorted(os.listdir(directory)) == ["epoch=1-step=8-v1.ckpt", "epoch=1-step=8.ckpt"]
+
+
+def test_job_that_could_not_resume_is_refused_by_name(fit_model):
+    """One test has all cases, because each process takes seconds to import Lightning."""
+    from tests.cluster.pytorch import lightning_refusals as cases
 
     hook_cases = [({"model": cases.Model(hook)}, name) for hook, name in cases.REFUSED_HOOKS]
     for arguments, name in cases.REFUSED_ARGUMENTS + hook_cases:

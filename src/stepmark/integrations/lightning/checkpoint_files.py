@@ -1,6 +1,8 @@
 """Lets a ModelCheckpoint choose the same file name when its step runs again."""
 
+import json
 import os
+from contextlib import suppress
 from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint
@@ -25,20 +27,24 @@ class CheckpointFiles:
     """
 
     def __init__(self, trainer: Any) -> None:
-        callbacks, paths = list_checkpoint_callbacks(trainer), []
-        for callback in callbacks:
+        self._trainer, self._callbacks = trainer, list_checkpoint_callbacks(trainer)
+        for callback in self._callbacks:
             callback.file_exists = self._reserve_path
-            if trainer.is_global_zero:
-                paths += callback._fs.find(callback.dirpath)
-        self._earlier_paths = trainer.strategy.broadcast(paths)
         self._paths: dict[str, None] = {}
-        self._file_systems = [callback._fs for callback in callbacks]
         self._remove_file = trainer.strategy.remove_checkpoint
         trainer.strategy.remove_checkpoint = self._remove_checkpoint
 
-    def add_earlier_paths(self) -> None:
-        """Call it in step 0. The initial state must be the same in every process."""
-        self._paths.update(dict.fromkeys(self._earlier_paths))
+    def add_earlier_paths(self, job_id: int) -> None:
+        """A collective. Call it in step 0: the initial state must be the same in every process."""
+        if self._callbacks:
+            paths = self._list_earlier_paths(job_id) if self._trainer.is_global_zero else None
+            self._paths.update(dict.fromkeys(self._trainer.strategy.broadcast(paths)))
+
+    def remove_listing(self, job_id: int) -> None:
+        """Call it once the final checkpoint has committed."""
+        if self._callbacks and self._trainer.is_global_zero:
+            with suppress(FileNotFoundError):
+                self._callbacks[0]._fs.rm_file(self._get_listing_path(job_id))
 
     def state_dict(self) -> dict[str, Any]:
         return {"paths": list(self._paths)}
@@ -46,8 +52,21 @@ class CheckpointFiles:
     def load_state_dict(self, saved: dict[str, Any]) -> None:
         self._paths = dict.fromkeys(saved["paths"])
 
+    def _get_listing_path(self, job_id: int) -> str:
+        return f"{self._callbacks[0].dirpath}/.stepmark-{job_id:x}.json"
+
+    def _list_earlier_paths(self, job_id: int) -> list[str]:
+        """A failure before the first commit repeats step 0, which finds the job's own files."""
+        first, listing_path = self._callbacks[0], self._get_listing_path(job_id)
+        with suppress(FileNotFoundError, ValueError):  # No step has followed a torn write.
+            return list(json.loads(first._fs.cat_file(listing_path)))
+        paths = [path for each in self._callbacks for path in each._fs.find(each.dirpath)]
+        first._fs.makedirs(first.dirpath, exist_ok=True)
+        first._fs.pipe_file(listing_path, json.dumps(paths).encode())
+        return paths
+
     def _list_names(self, path: str) -> list[str]:
-        return [file_system._strip_protocol(path) for file_system in self._file_systems]
+        return [callback._fs._strip_protocol(path) for callback in self._callbacks]
 
     def _reserve_path(self, path: str, _trainer: object) -> bool:
         """Return whether it was taken. The caller writes the first path that was not."""

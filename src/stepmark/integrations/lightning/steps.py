@@ -14,7 +14,7 @@ from stepmark.integrations.torch.batch_reader import get_length
 from stepmark.integrations.torch.loader_components import has_own_order
 from stepmark.integrations.torch.window_loader import WindowLoader
 from stepmark.worker.loop_options import LoopOptions
-from stepmark.worker.worker import Worker, open_loop
+from stepmark.worker.worker import Worker, get_session, open_loop
 
 _UNBOUNDED_BATCH_COUNT = 10**12
 """Bounds a job without max_epochs, which `should_stop` or max_steps ends."""
@@ -70,6 +70,7 @@ class FitSteps:
             process_local=[*options.process_local, *job.process_local],
         )
         self._loop = open_loop(worker, own_state, self._source, options, job.framework_objects)
+        self._job_id = get_session(worker).link.directive.job_id
 
     def begin_step(self) -> bool:
         """End the current step and begin the next. Return False if the job has no further one."""
@@ -85,7 +86,7 @@ class FitSteps:
         self._next_position = self._source.locate_step(batch.step)
         self._logger.begin_step(batch.step)
         if batch.step == 0:
-            self._checkpoint_files.add_earlier_paths()
+            self._checkpoint_files.add_earlier_paths(self._job_id)
         return True
 
     def prepare_batch(self) -> bool:
@@ -109,6 +110,7 @@ class FitSteps:
             self._worker.finish()
         self._end_step()
         self._loop.close()
+        self._checkpoint_files.remove_listing(self._job_id)
 
     def _end_step(self) -> None:
         if self._in_step:
