@@ -26,11 +26,7 @@ from stepmark.integrations.transformers.refusals import (
     check_train_call,
     check_trainer,
 )
-from stepmark.integrations.transformers.trainer_state import (
-    PROCESS_LOCAL,
-    UNVERIFIED_KEYS,
-    SavedTrainer,
-)
+from stepmark.integrations.transformers.trainer_state import UNVERIFIED_KEYS, SavedTrainer
 from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.metric_values import RESERVED_NAMES
 from stepmark.worker.worker import Worker, open_loop
@@ -57,11 +53,7 @@ def attach_trainer(
     check_trainer(trainer, worker.world_size)
     check_strings("loader_process_local", loader_process_local)
     options = LoopOptions(unverified_keys, process_local)
-    options = replace(
-        options,
-        unverified_keys=(*UNVERIFIED_KEYS, *unverified_keys),
-        process_local=(*PROCESS_LOCAL, *process_local),
-    )
+    options = replace(options, unverified_keys=(*UNVERIFIED_KEYS, *unverified_keys))
     TrainerAdapter(worker, trainer, dict(state or {}), options, loader_process_local)
 
 

@@ -14,8 +14,6 @@ UNVERIFIED_KEYS = (
     "trainer_runtime",
 )
 """They depend on the clock and on the files in `output_dir`."""
-PROCESS_LOCAL = ("state/optimizer<attributes>/gradient_state",)
-"""Accelerate's list of the loaders that are being read. Each microbatch sets its other fields."""
 _PROGRESS_FIELDS = (
     *("epoch", "global_step", "num_input_tokens_seen", "total_flos", "log_history"),
     *("best_metric", "best_global_step", "best_model_checkpoint", "stateful_callbacks"),
@@ -41,6 +39,7 @@ class SavedTrainer:
     ) -> None:
         callbacks = trainer.callback_handler.callbacks
         self._trainer, self._callbacks = trainer, list(callbacks)
+        self._forget_abandoned_loaders()
         self._max_steps = trainer.state.max_steps
         self._accumulation_steps = trainer.args.gradient_accumulation_steps
         self.framework_objects = objects = [
@@ -91,6 +90,7 @@ class SavedTrainer:
             raise UsageError("a step has raised state.max_steps; pass a larger max_steps instead")
         if trainer.args.gradient_accumulation_steps != self._accumulation_steps:
             raise UsageError("a step has changed gradient_accumulation_steps; keep it constant")
+        self._forget_abandoned_loaders()
         self.state["trainer_control"].update(vars(trainer.control))
         for fields in (self._progress, self._totals, *self._attributes.values()):
             fields.collect()  # type: ignore[attr-defined]
@@ -100,6 +100,10 @@ class SavedTrainer:
         vars(self._trainer.control).update(self.state["trainer_control"])
         for fields in (self._progress, self._totals, *self._attributes.values()):
             fields.apply()  # type: ignore[attr-defined]
+
+    def _forget_abandoned_loaders(self) -> None:
+        """The optimizer reaches Accelerate's weak references to loaders that were not exhausted."""
+        self._trainer.accelerator.gradient_state.dataloader_references = [None]
 
 
 def _has_progress(callback: object) -> bool:
