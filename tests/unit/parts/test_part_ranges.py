@@ -96,6 +96,22 @@ def test_range_costs_its_blocks_and_not_the_part(storage):
     assert transfer.total_bytes == MIB + BLOCK_BYTES
 
 
+def test_ranges_of_one_call_may_overlap_and_read_each_needed_block_once(storage):
+    rng = random.Random(5)
+    data = rng.randbytes(30 * MIB + 5)
+    ranges, transfer = open_ranges(storage, store_part(storage, data)[0])
+    offsets = [len(data) - 9, 8 * MIB, *(rng.randrange(len(data)) for _ in range(60))]
+    bounds = [(o, min(len(data), o + int(2 ** rng.uniform(0, 21)))) for o in offsets]
+    buffers = [(start, memoryview(bytearray(end - start))) for start, end in bounds]
+    transfer.total_bytes = 0
+    ranges.read_ranges(0, buffers)
+    assert all(buffer == data[start : start + len(buffer)] for start, buffer in buffers)
+    blocks = {i for s, e in bounds for i in range(s // BLOCK_BYTES, (e - 1) // BLOCK_BYTES + 1)}
+    assert transfer.total_bytes == sum(
+        min(BLOCK_BYTES, len(data) - index * BLOCK_BYTES) for index in blocks
+    )
+
+
 def test_comparison_reads_only_what_is_stored_twice(storage):
     rng = random.Random(2)
     common, size = rng.randbytes(20 * MIB), 20 * MIB

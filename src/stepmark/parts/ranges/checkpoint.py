@@ -1,6 +1,7 @@
 """Reads verified byte ranges of any part of one checkpoint."""
 
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, lru_cache, partial
@@ -12,11 +13,14 @@ from stepmark.parts.ranges.objects import ObjectRanges
 from stepmark.parts.ranges.part_map import ObjectRange, PartMap
 from stepmark.quorum.record import Part, SharedContent, StoredObject
 
-THREAD_COUNT = 8
+THREAD_COUNT = 4
+"""More threads spend their time on passing the GIL. See journal/resharding.md."""
 TASK_BYTES = 16 * BLOCK_BYTES
 CACHED_BLOCK_COUNT = 128
 """A range seldom starts at a block, and the next one often needs the rest of its last block."""
 CACHED_REMAINDER_COUNT = 16
+Piece = tuple[ObjectRange, memoryview]
+"""A range, and the buffer of its size that receives it."""
 ResultT = TypeVar("ResultT")
 RunTasks = Callable[[Sequence[Callable[[], ResultT]]], list[ResultT]]
 
@@ -62,13 +66,14 @@ class CheckpointRanges:
 
     def read_ranges(self, rank: int, ranges: Iterable[tuple[int, memoryview]]) -> None:
         """Fill each contiguous target with the bytes of rank's part from its offset on."""
-        tasks = []
+        pieces: dict[tuple[StoredObject, bool], list[Piece]] = defaultdict(list)
         for offset, view in ranges:
             target = view.cast("B") if view.nbytes else memoryview(b"")
             for source in _split_ranges(self._get_map(rank).locate_range(offset, len(target))):
-                tasks.append(partial(self._read_range, source, target[: source.size]))
+                pieces[source.stored, source.is_compressed].append((source, target[: source.size]))
                 target = target[source.size :]
-        self._run_tasks(tasks)
+        groups = (group for each in pieces.values() for group in _group_pieces(each))
+        self._run_tasks([partial(self._read_pieces, group) for group in groups])
 
     def are_ranges_equal(
         self, rank: int, offset: int, other_rank: int, other_offset: int, size: int
@@ -100,6 +105,19 @@ class CheckpointRanges:
         self._read_range(source, memoryview(data))
         return data
 
+    def _read_pieces(self, pieces: list[Piece]) -> None:
+        """One request for all their blocks costs less than one for each partial block."""
+        first, end = pieces[0][0], max(source.offset + source.size for source, _ in pieces)
+        start = first.offset - first.offset % BLOCK_BYTES
+        size = min(end + -end % BLOCK_BYTES, first.stored.size) - start
+        if first.is_compressed or size <= 2 * BLOCK_BYTES or size == first.size:
+            for source, target in pieces:
+                self._read_range(source, target)
+            return
+        self._read_blocks(first.stored, start // BLOCK_BYTES, blocks := memoryview(bytearray(size)))
+        for source, target in pieces:
+            target[:] = blocks[source.offset - start : source.offset - start + source.size]
+
     def _read_range(self, source: ObjectRange, target: memoryview) -> None:
         stored, offset = source.stored, source.offset
         if source.is_compressed:
@@ -126,6 +144,22 @@ class CheckpointRanges:
 
     def _read_blocks(self, stored: StoredObject, index: int, target: memoryview) -> None:
         self._objects.read_blocks(stored, self._block_digests[stored.digest], index, target)
+
+
+def _group_pieces(pieces: list[Piece]) -> list[list[Piece]]:
+    """A group needs consecutive blocks of one object, between two multiples of TASK_BYTES."""
+    groups: list[list[Piece]] = []
+    task_index = last_block = -1
+    for source, target in sorted(pieces, key=lambda piece: piece[0].offset):
+        if (
+            source.offset // TASK_BYTES > task_index
+            or source.offset // BLOCK_BYTES > last_block + 1
+        ):
+            groups.append([])
+        groups[-1].append((source, target))
+        task_index = source.offset // TASK_BYTES
+        last_block = max(last_block, (source.offset + source.size - 1) // BLOCK_BYTES)
+    return groups
 
 
 def _split_ranges(sources: Iterable[ObjectRange]) -> Iterator[ObjectRange]:

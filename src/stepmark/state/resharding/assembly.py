@@ -12,7 +12,7 @@ from stepmark.state.memory.ranges import copy_elements, get_address, get_layout
 from stepmark.state.resharding.parts import OldSnapshot
 from stepmark.state.snapshot.format import HEADER, Array, encode_header
 
-THREAD_COUNT = 4
+THREAD_COUNT = 2
 _MAX_STAGED_BYTES = 64 << 20
 """Each thread reads this much, or one larger array, before it copies the selected elements."""
 
