@@ -7,6 +7,7 @@ import pytest
 
 pytest.register_assert_rewrite("tests.cluster.harness")
 
+from tests import fast_tier  # noqa: E402
 from tests.cluster.harness import Cluster  # noqa: E402
 from tests.s3_server import s3_server as s3_server  # noqa: E402
 
@@ -24,6 +25,15 @@ RUN_ORDER = (
     "simulation",
 )
 """Directories and fixtures with long tests or groups. Short tests last let workers end together."""
+
+
+def pytest_addoption(parser):
+    parser.addoption("--fast", action="store_true", help="run the cross-section of fast_tier.py")
+
+
+def pytest_ignore_collect(collection_path, config):
+    if config.getoption("fast") and collection_path.name.startswith("test_"):
+        return not fast_tier.includes_file(collection_path) or None
 
 
 def pytest_sessionstart():
@@ -44,7 +54,9 @@ def get_run_order(item):
 
 
 @pytest.hookimpl(tryfirst=True)  # Before xdist reads the markers.
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
+    if config.getoption("fast"):
+        items[:] = fast_tier.select_items(items)
     for item in items:
         for name in set(GROUPED_FIXTURES).intersection(item.fixturenames):
             item.add_marker(pytest.mark.xdist_group(name))
