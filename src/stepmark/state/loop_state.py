@@ -238,7 +238,7 @@ class LoopState:
         if saved_callables := self._saved_callables:
             self._saved_callables = {}
             owners = self._origins.list_owners(self._read_state().graph)
-            check_callables(saved_callables, owners)
+            check_callables(saved_callables, owners, self._is_release_accepted)
 
     @suspend_garbage_collection()
     def capture_snapshot(self, cursor: object) -> Capture:

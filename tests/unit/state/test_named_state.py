@@ -9,6 +9,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from stepmark.errors import MismatchError
 from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 
@@ -203,3 +204,21 @@ def test_hook_of_a_frozen_parameter_counts_like_any_other(is_added_in_step):
         assert list_lost_names(run_job, kill_step=1) == ["state/weight<hooks>"]
     else:
         check_job(run_job, step_count=4)
+
+
+def test_removed_hook_of_a_frozen_parameter_is_noticed():
+    torch = pytest.importorskip("torch")
+
+    def run_job(worker):
+        weight = torch.nn.Parameter(torch.ones(()))
+        handle = weight.register_hook(torch.neg)
+        for step in worker.steps({"weight": weight}, process_local=["handle"]):
+            if step == 0:
+                handle.remove()
+            if weight.requires_grad_(step == 3).requires_grad:
+                weight.square().backward()
+        return weight.grad.item()
+
+    with pytest.raises(MismatchError, match=r"'weight' changed .* --allow-change release"):
+        LocalWorker(4, [1]).run_job(run_job)
+    assert LocalWorker(4, [1], accepted_changes=["release"]).run_job(run_job) == -2

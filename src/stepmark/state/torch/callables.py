@@ -20,6 +20,10 @@ _HOOK_NAMES = (
 )
 # The first pass of a `transformers` model with output_hidden_states installs this hook.
 _ON_DEMAND_HOOK_NAME = "output_capturing_hook"
+_RELEASE_ADVICE = (
+    ". If release 0.4.0 or an earlier one wrote the checkpoint, and a step has only frozen the "
+    "tensor, pass --allow-change release"
+)
 _FUNCTION_TYPES = (types.FunctionType, types.BuiltinFunctionType, functools.partial)
 
 
@@ -83,13 +87,16 @@ def _is_described(value: Any) -> bool:
     return not value.__kwdefaults__ and len(_select_scalars(held)) == len(held)
 
 
-def check_callables(saved: dict[str, str], owners: dict[str, Any]) -> None:
-    """Snapshots of release 0.4.0 describe every frozen tensor as one without hooks."""
+def check_callables(
+    saved: dict[str, str], owners: dict[str, Any], is_release_accepted: bool
+) -> None:
+    """Snapshots up to release 0.4.0 describe every frozen tensor as one without hooks."""
     current = describe_callables(list_callables(owners))
     for path, description in saved.items():
-        is_described = description or getattr(owners.get(path), "requires_grad", True)
-        if is_described and current.get(path, "") != description:
-            raise MismatchError(describe_change(path, description, current.get(path)))
+        is_ambiguous = not (description or getattr(owners.get(path), "requires_grad", True))
+        if current.get(path, "") != description and not (is_ambiguous and is_release_accepted):
+            message = describe_change(path, description, current.get(path))
+            raise MismatchError(message + _RELEASE_ADVICE * is_ambiguous)
 
 
 def describe_change(path: str, saved: str, initial: str | None) -> str:
