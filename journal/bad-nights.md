@@ -37,7 +37,7 @@ Checking only 1/N of the result on each rank would be cheaper, but DDP's sum has
 | 64 MiB of float32 | 83 ms | 91 ms |
 | 16 MiB of float16 | 68 ms | 70 ms |
 
-That is one more pass through memory, and up to 11% of a sum on loopback. On a 10 Gbit/s link it is projected at 3 to 5%. Checking inside the exchange's own additions could remove the pass, and was not tried.
+That is one more pass through memory, and up to 11% of a sum on loopback. On a 10 Gbit/s link it is projected at 3 to 5%. A large `worker.all_reduce` now [checks each slice while it is in the cache](lazy-collectives.md#passes-through-memory).
 
 ## Stopping at a step
 

@@ -31,29 +31,33 @@ for all of a rank's streams and up to 32,768 records at once. Packing is the exc
 ## Speed
 
 Measured with `experiments/global_batch_reads.py`: CPU time per record with a global batch of 256, divided by that with `batch_size`. It is the
-ratio of the medians of three alternating runs, from the page cache, on a 32-core machine with a load of 50 to 130. Runs of one case differ by up to 25%.
+ratio of the medians of three alternating runs, from the page cache, on a 32-core machine with a load of about 80. Runs of one case differ by up to 40%.
 The files are ten skewed shards of 384 MB in all, one of them empty.
+The figure in brackets is the ratio of the bytes that the two orders need from the files, where it is above 1.05.
 
 | Input | 1 rank | 4 ranks | 32 ranks |
 |---|---|---|---|
-| JSONL, 0.8 KB | 1.01 | 1.03 | 0.90 |
-| A mix of three | 1.12 | 0.80 | 0.42 |
-| Parquet, row groups of 0.8 MB | 1.19 | 1.02 | 0.82 |
-| Parquet, row groups of 32 MB | 1.28 | 0.99 | 0.91 |
-| Binary, 4 KiB | 1.37 | 1.16 | 0.86 |
-| Binary, 64 bytes | 1.16 | 0.78 | 0.65 |
-| Tar, 20 KB | 1.00 | 1.10 | 1.40 |
-| JSONL with gzip | 1.28 | 1.12 | 1.51 |
-| Generated | 1.08 | 1.02 | 1.12 |
-| Packed, with a tokenizer that only lists the bytes | 1.23 | 1.20 | 1.12 |
-| A wrapper of JSONL | 1.00 | 0.75 | 0.95 |
-| A wrapper of JSONL with gzip | 0.99 | 1.30 | 2.35 |
+| JSONL, 0.8 KB | 1.09 | 1.00 | 1.07 |
+| A mix of three | 1.28 | 0.78 | 0.45 |
+| Parquet, row groups of 0.8 MB | 1.06 | 0.85 | 1.01 |
+| Parquet, row groups of 32 MB | 1.25 | 0.96 | 0.97 |
+| Binary, 4 KiB | 0.93 | 1.00 | 0.92 |
+| Binary, 64 bytes | 1.05 | 0.78 | 0.59 |
+| Tar, 20 KB | 1.01 | 1.20 | 1.33 (1.15) |
+| JSONL with gzip | 1.31 (1.44) | 1.02 | 1.46 (1.75) |
+| The same in 640 files | 1.76 (1.08) | 1.58 (1.07) | 0.99 |
+| Generated | 1.09 | 0.93 | 1.02 |
+| Packed, with a tokenizer that only lists the bytes | 1.16 | 1.14 | 0.89 |
+| A wrapper of JSONL | 0.96 | 0.79 | 0.94 |
+| A wrapper of JSONL with gzip | 1.01 | 1.30 (2.63) | 2.36 (12.68) |
 
-The target was 1.10 everywhere, and 16 of these 36 cases miss it:
+The target was 1.10 everywhere, and 12 of these 39 cases miss it:
 
-- One rank holds a window two or four times as large. Its buffers exceed what `malloc` reuses, and probably the cache. In Parquet, the joins of bytes took 0.32 s instead of 0.11 s.
-- A compressed lane starts in the middle of a file, and there are only ten files for 8 lanes. Ranks beyond the lanes decompress the same bytes. A wrapper has one lane.
+- A compressed lane starts in the middle of a file, and ten files are few for 8 lanes. Ranks beyond the lanes decompress the same bytes. A wrapper has one lane.
+  These cases take less than their bytes suggest, and only another record order could improve them.
 - A rank of 32 reads an edge block for every 7 of its own, and decoding a tar block is expensive.
+- One rank holds windows that are two to four times as large, so more of its accesses miss the cache. With 640 compressed files it also has 40 lanes.
+- A packed batch of 256 streams updates 256 cursors, which matters only beside a tokenizer that does nothing.
 - At 512 ranks and G = 256, ranks read about three times the dataset's bytes (computed). A dataset of 2^19 blocks has G = 512, and large blocks then get a lane for each rank.
 
 Changes, each measured alone:
@@ -65,9 +69,11 @@ Changes, each measured alone:
 | A wrapper gets 64 blocks, since its inner dataset has a cost per block and batch; 1 rank | 1.73 | 1.00 |
 | The same, with gzip and 32 ranks | 1.92 | 2.35 |
 | An array window of 32 MiB or more reuses the last one's memory; binary, 4 KiB, 1 rank (later, on 3 busy cores) | 1.30 | 1.04 |
+| Parquet blocks are joined in a NumPy array, which gets huge pages: 3,400 page faults instead of 98,000; 1 rank | 1.49 | 0.87 to 1.06 |
+| A batch within one window of a larger plan is not sorted by window; binary, 4 KiB, 4 ranks | 1.13 to 1.19 | 1.00 |
+| A read has 128 records for each lane or large row group, instead of 64 for each lane; Parquet, 32 MB, 1 rank | 1.20 to 1.27 | No gain beyond the noise |
 
-The table of ratios precedes that last change. It keeps at most one freed window for each process. A shortcut for a batch within one window of a larger
-plan showed no gain beyond the noise at 4 ranks, and was dropped.
+The reuse keeps at most one freed window for each process. These were measured on a machine with a load of 50 to 160, where identical work varied by 40%.
 
 ## Memory
 
@@ -97,6 +103,8 @@ probe counts all datasets in one walk. The datasets' own epochs are found by int
 | 256 streams | | 0.9 s |
 | 1,024 streams | | 1.8 to 2.0 s |
 
+Under `stepmark run`, with lognormal sizes and weights, one rank took 0.6 s with `batch_size`, 0.9 s with 240 streams and 2.0 s with 1,024.
+
 The first version planned 32,768 records at once whatever the windows, and took 5.7 s at 512 ranks, where that is 16,000 windows. A plan now covers about one window.
 
 ## Where each record went
@@ -113,6 +121,9 @@ The first version planned 32,768 records at once whatever the windows, and took 
 The sizes of JSONL blocks vary more, so 2^19 of them may take about 1 MB (projected). The cursor gets an entry only when a launch changes the input or W.
 A recovery adds none, and `audit` notices a wrong one because the position no longer follows from the step.
 A packed document's step depends on every earlier token of its stream, so only the retained checkpoints bound it.
+
+On the archive of a resized job with 9e9 records in 20,000 skewed shards and 4,080 streams, on a loaded machine, `records --id` took 1.0 s, `audit --all-ranks` 0.8 s
+and `records --step` 2.8 s. The last took 6.6 s while each stream computed its lane's windows again.
 
 | 9e9 generated records in 20,000 shards, 512 ranks, batches of 4,096 | Cursor | `--step` | `--id` | `audit` |
 |---|---|---|---|---|

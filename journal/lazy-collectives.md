@@ -108,9 +108,45 @@ calls. 100 MB gains nothing: 388, 433, 730 / 349-406 ms, against 387, 394, 443 /
 | `worker.all_reduce` under `stepmark node`, on another VM | 495, 448, 512 | 481, 411, 466 |
 | The same with `--trusted-network` | 329, 367, 365 | 257, 297, 335 |
 
-**The target is missed by a third without encryption, and by a factor of three with it.** Each rank sends and receives 175 MB.
+That missed the target by a third without encryption, and by a factor of three with it. Each rank sends and receives 175 MB.
 AES-GCM over those 350 MB costs 50 ms on a Xeon with VAES, and about 170 ms here. I expected the checksums to matter, but they cost
 10 ms on that Xeon, and the result's page faults 15 ms. Gloo sums in place, and receives on a second thread.
 
 A second thread is not built. Both threads would write `waiting_for`, which names the rank that hangs, and on the two-core machines
 that the project targets it would take the uploads' core. Their network carries 175 MB in 700 ms, which hides all of these costs.
+
+### Passes through memory
+
+The finiteness check then added another pass. `experiments/large_sum.py` ran on a 32-core EPYC VM without other work, whose host had other
+tenants. Each row keeps the removals above it. The cells are three runs, as medians of 7 calls in ms.
+
+| 100 MB on 8 ranks | Wall time |
+|---|---|
+| Gloo | 300, 249, 262 |
+| `worker.all_reduce` | 343, 326, 282 |
+| The result reuses the memory of an earlier one | 321, 305, 301 |
+| Without the finiteness check | 284, 302, 230 |
+| Without the replay digests | 262, 243, 235 |
+| Without the messages' checksums | 231, 234, 225 |
+| Without the replacement of NaNs | 222, 232, 207 |
+| Chunks of 512 KiB instead of 1 MiB | 216, 204, 196 |
+
+Chunks of 256 KiB were slower than those of 512 KiB in all six comparisons. So the roofline is not arithmetic: with every check removed, the sockets' copies
+of 350 MB for each rank and the additions still take about 200 ms, and each further read of the array from memory adds 15 to 25 ms. Three changes followed:
+
+- A pass covers one consecutive slice of 4 MiB, instead of one chunk of each rank's share. So the digests, which need the elements in order, and the finiteness
+  check read each slice while it is in the cache. Up to 4 ranks keep chunks of 1 MiB, because half of that would cost 2 ranks 20% on a link of 250 MB/s and 2 ms (computed).
+- A result of 32 MiB or more reuses the last freed one. The process keeps that one buffer between calls.
+- The arrays of a large nested sum use the same schedule. That was not timed.
+
+Checking only the share that a rank reduces would need a flag in every schedule's messages, and the terms of a sum in place are gone by the time that
+the flag arrives. It would not have helped the digests, either.
+
+| Afterwards, on another such VM, medians of 11 calls | Wall time | CPU time of a rank |
+|---|---|---|
+| Gloo | 206, 200, 205 | 147, 143, 141 |
+| `worker.all_reduce` | **210, 207, 215** | 195, 191, 192 |
+| The PyTorch backend | 246, 234, 225 | 227, 214, 200 |
+
+**`worker.all_reduce` takes 1.02 to 1.05 times as long as Gloo, and the backend 1.10 to 1.19 times.** The backend still reads its input twice before
+the sum, for its checksum and the finiteness check. Encrypted links were not timed again. `collective_bits.py` gives 0.4.0's digests on 2, 3, 8 and 13 ranks.

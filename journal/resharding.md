@@ -35,7 +35,11 @@ statistics after the broadcast that begins the forward pass. The next broadcast 
 | A function for each old rank that returns the pieces for each new rank | Rejected. It reads each old value once, but needs an all-to-all exchange of arbitrary objects and a second function to merge them. |
 | A function for each key, with a lazy sequence of the old values | Chosen. `sum` is a complete function. A loop holds one old value at a time, and `read_rows` reads a range of an array. |
 
-A table that is partitioned by hash is therefore read whole by every new rank, one old rank at a time. That is the price of the small API.
+At first, every new rank therefore read the whole of a table that is partitioned by hash, and held the whole state of a ZeRO optimizer. `read_entries` now reads
+single entries of a dict, so neither is needed for ZeRO or for a table of buckets. A flat dict of many keys is one packed array, and is still read whole, one old rank at a time.
+
+The first resize of ZeRO with fewer parameters than ranks was refused. A function replaces those attributes of an optimizer that hold its tensors, and the local optimizer
+of an empty partition holds none.
 
 At first a function for a module replaced all of it, and silently reset the attributes that steps had changed. Those are now compared and
 copied like a DDP model's, unless they hold its own tensors. For any other object, nothing tells an attribute from its copy in the `state_dict`. So its other changed attributes are [refused](bugs/reshard_resets_attributes.md).
