@@ -48,3 +48,6 @@ The step of `--stop-at-step` counts as a milestone, so waiting for a permit, ret
 Sending logs through the output stream would make them readable anywhere, but it would put them into every archive and drop the lines of failed steps, which matter most.
 So they stay on their machines, and the storage node serves them. The plain files keep their format for `tail -f`, and a second file has the steps and times.
 The agent takes the step from the progress page when a line arrives. An exact step would need a hook on the worker's streams, which native code bypasses.
+
+A machine with `--no-storage` had no server for them, so the command printed nothing for the layout that the manual advises. Its agents' ports belong to
+the workers, and its coordinator may not run. So its launcher answers on the storage node's port, which the machine had reserved anyway.

@@ -49,6 +49,25 @@ Each row compares the weights, `log_history` without times, a callback's list of
 
 All were equal. A LoRA model with a Hugging Face `Dataset`, a tokenizer and a masking collator passed `stepmark check` on 2 ranks.
 
+## An independent test
+
+A model that had not written the adapter wrote a Llama script of its own, with a subclass that averages its own metrics, a callback with a
+moving average and a generator, and a short last window. Each row ran on one rank, with two or three kills.
+
+| Features | Reference | Result |
+|---|---|---|
+| DoRA, a plateau schedule, `save_strategy="best"`, bfloat16, activation checkpointing, label smoothing | Plain Trainer | Equal |
+| AdaLoRA, a callback that lowers `max_steps` | Plain Trainer | Equal |
+| A curriculum in `state`, `GreedyLR`, early stopping with the best model between two saves | Plain Trainer | Equal |
+| The curriculum outside `state` | | Refused by name |
+| Augmentation, loader processes, a fractional epoch, two evaluation sets, callbacks that change `args` and `logging_steps` | No kills | Equal |
+| A callback that unfreezes layers | No kills | [Could not resume](bugs/frozen_parameter_hooks_ignored.md). Equal now. |
+| A callback that reads one batch of a loader | No kills | Could not resume, because Accelerate keeps a weak reference to that loader. Equal now. |
+| A callback that raises `max_steps` | | Ended with a bare `EndOfInput`. Refused by name now. |
+
+Reading the code also showed that the speeds divided the counts of all steps by the time of the last process. The state now has the running time.
+The weak references were first declared process-local, which put that name into the advice for the job's own variables. They are dropped instead.
+
 ## Cost
 
 Measured with `experiments/trainer_overhead.py`: 2 ranks, 2 microbatches in an update, no checkpoint, medians in milliseconds, alternating

@@ -18,6 +18,9 @@ but a hook that changes the dataset would then come after the epoch's first read
 `ModelCheckpoint` asks the disk whether a name is taken, so a repeated step wrote a `-v1` file. Turning its version counter off would overwrite the files of other runs.
 The adapter answers from a saved list instead.
 
+The list begins with the files that preceded the job. A failure before the first commit took the job's own files for those, wrote `last-v1.ckpt`, and left
+old weights in `last.ckpt`. No checkpoint exists yet at that time, so step 0 stores its listing beside the files, under the job's id, until the job ends.
+
 The validation loaders' variables were first attributes of an object with `state_dict`. A dataset with its own generator was then refused only at the first recovery.
 They are now attributes of a module, whose changes the check of the variables covers.
 
@@ -34,6 +37,22 @@ Each case ran once with `tests/cluster/pytorch/lightning_jobs.py`, and compared 
 | 2 | The same, bfloat16, clipping, `WeightAveraging`, `LearningRateMonitor` | 5 | No faults |
 | 2 | An endless stream | 3 | No faults. Lightning alone differs, because it never calls the dataset's `set_epoch`. |
 | 3 | Augmentation, loader processes, early stopping | 4 | No faults |
+
+`experiments/lightning_kills.py` kills a job of 8 steps in each of them, on 1, 2 and 3 ranks, so that it resumes from each of the steps 0 to 6.
+Its first run found the file names above, on all three sizes. With that fix, all nine runs equal the run without faults in weights, counters, files and metrics.
+
+A model that had not written the adapter also wrote a script of its own, with a `MetricCollection`, a callback with a moving average and a generator,
+a buffer that training reads, and `trainer.test` after `fit`. Each row had one to four kills.
+
+| Ranks | Features | Result against Lightning alone |
+|---|---|---|
+| 1 | Two validation loaders, validation across epochs, a plateau schedule by steps, bfloat16, loader processes, `validate` before `fit` | Equal, but loggers got the values of `validation_step` at steps that restarted from 0. Fixed. |
+| 1 | `BackboneFinetuning`, `EMAWeightAveraging`, early stopping with `min_steps`, a skipped batch | The same |
+| 1 | A curriculum in `state`, freezing, `OneCycleLR`, `max_steps`, a hook that iterates over `train_dataloader` | That hook raised `IndexError`. Equal now. |
+| 1 | Two optimizers with gradients that outlive a step, in float64. L-BFGS. | Equal |
+| 2 | PowerSGD that starts after a resume. Unused parameters with manual optimization and freezing. | Equal |
+| 3 | `static_graph` with `gradient_as_bucket_view` | Equal to the run without faults |
+| 1 | `ModelPruning`. A curriculum outside `state`. | Refused by name |
 
 ## Step time
 

@@ -44,3 +44,7 @@ in each epoch, which shifts the dropout masks. With `generator=` on the plain lo
 
 Three phases with a stream that ends by reading, a `Loader` that two phases share, and a new DDP model between them gave equal output
 with kills at and beside both boundaries, and passed `stepmark check --prestart` on 3 ranks.
+
+A model that had not written this code ran three phases of its own on 1 and 2 ranks, with kills in each phase and at a boundary. They had a teacher and a dataset
+computed between two loops, a shared optimizer or loader, gradients that cross the boundary, unfreezing, bfloat16 and augmentation in loader processes.
+Results and metrics equalled those without kills. A later phase that appended to an earlier one's state was refused by name.
