@@ -11,7 +11,7 @@ nothing in the worker, the exchange or the checkpoints changes. [The protocol](.
 | Whose peak must fit? | That of the ranks on the machine | The prototype used the largest rank's for all. With states of 1.3 GB on average and up to 2.5 GB, hardly any machine would qualify. |
 | Who knows a lost rank's peak? | The record, from each commit | The coordinators' memory: a new coordinator has never heard of that rank. A guess from the other ranks could overcommit. |
 | What shares memory? | Pools, named by the boot id and the cgroup's inode | The host name: pods on one node have different names, and share its memory. |
-| When does an extra agent start? | When a machine is suspected, and in advance if the import takes 2 s of CPU time | Idle ones in every job would hold memory for no gain. The idle ones were tested only in the simulator, and the measurements below precede them. |
+| When does an extra agent start? | When a machine is suspected, and in advance if the import takes 2 s of CPU time | Idle ones in every job would hold memory for no gain. The measurements below precede the idle ones, except where they say so. |
 | When do ranks move back? | At once for all, or after 20 recovery times for some | At each join: every move restarts all ranks, and a step is as slow as long as one machine has two. |
 | Which port? | The next consecutive one, or else any | Always any: a firewall that allows only the documented range would break the job. |
 
@@ -36,8 +36,10 @@ control-plane tests. Every finished run had the output of a run without faults. 
 | 16 machines, then 13, 10 and 8 | 1.8, 2.8, 1.7 | |
 | 1 of 5 with `import torch`, on 6 contended cores, alternating | 8.7, 8.0, 9.8 | 1.2, 0.7 |
 
-The difference is the job's import, which a spare has done in advance: `import torch` alone took 9.5 s on those cores, for 3.1 s of CPU time. **So a job whose import
-takes over 5 s recovers more than 5 s later than with a spare.** The gain of the start at the first suspicion was not measured.
+Without idle agents, the difference is the job's import, which a spare has done in advance: `import torch` alone took 9.5 s on those cores, for 3.1 s of CPU time. The gain of the start at the first suspicion was not measured.
+
+**Idle agents remove that difference.** At e1760333, on 4 cores of their own, the same scenario with `IMPORT_TORCH=1` took 0.6, 0.6 and 0.6 s without a spare, and
+0.6, 0.7 and 0.6 s with one, in alternating runs. Those times include a step of 0.25 s. The job had two idle agents, and each holds an imported worker.
 
 | Other scenario (one run each) | Result |
 |---|---|

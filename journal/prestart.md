@@ -78,6 +78,17 @@ The set-up adds at most 0.5 s to a median. The output of the runs with the optio
 DDP run never ended: after the 94.6 s, no standby started again, because a discard in a recovery barred the whole new generation.
 Workers and standbys are now counted separately.
 
+**With the tracer**, at e1760333, the variants ran side by side on four cores of a host at a load of about 80. All outputs equalled the reference.
+DDP without a set-up was not run again.
+
+| Job | Set-up | Kill | Lost machine | Drain |
+|---|---|---|---|---|
+| NumPy | None | 0.22, 0.24, 0.14 | 0.25, 0.25, 0.29 | 0.50, 0.53, 0.41 |
+| NumPy | 60 s, `--prestart` | 0.24, 0.23, 0.13 | 0.18, 0.22, 0.17 | 0.56, 0.42, 0.43 |
+| DDP | 60 s, `--prestart` | 0.57, 0.40, 0.37 | 0.49, 0.37, 0.28 | 0.75, 0.59, 0.68 |
+
+So every whole stall is below the 1 s that the set-up may add.
+
 **The overlap alone**, simulated with a 5 s set-up and a 4 s commit of local snapshots: a kill stalls the job for 5.3 s instead of 9.1 to 10.2 s.
 
 **Cost**, measured with `prestart_cost.py` in three alternating runs: one pinned rank, a 200 MB state, and 10 s of CPU time in the set-up.

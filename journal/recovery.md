@@ -102,6 +102,18 @@ Not built:
 
 Projected for 512 small VMs: 0.3 s to detect, 1.2 to 1.5 s to download, and 0.2 s to verify and copy.
 
+## The restore of a large state
+
+In two recoveries of a killed worker with 1.2 GB and `--prestart`, on a shared host, the steps began 1.9 and 2.1 s after the assignment. The largest rank spent 1.3 and 1.2 s on
+the first touch of its state, and 0.3 to 0.4 s on the restore itself. The second run logged the reserve: it was full, and was freed within 0.16 s of the assignment. In one process,
+the same arrays take 0.24 to 0.33 s after a reserve, so here it did not help. I did not find out why; other programs may have taken the freed pages.
+
+| Option | Result |
+|---|---|
+| Touch the pages on two threads | 0.6 to 0.95 s instead of 0.8 to 1.15 s for 1.2 GB of cold pages. Not adopted. |
+| `MADV_HUGEPAGE` on each array | No gain |
+| Touch them during the commit, before the assignment | Not built. It would call the state's methods before the generation. A job that initialises its state in the set-up has touched it already. |
+
 ## The leader's machine
 
 The first run at 512 ranks had a C of 2.6 s, although the average rank lost only 1.0 s. I put that down to the worst

@@ -48,7 +48,7 @@ def measure_fault(fleet, name, inject_fault):
     fleet.log_message(
         f"{name}: steps ran again after {resume_time - start_time:.1f} s, the longest gap was "
         f"{gap_seconds:.1f} s, {repeated_count} steps were repeated, and "
-        f"{len(status['extra_agents'] or ())} ranks are packed"
+        f"{len(status['extra_agents'] or ())} extra agents run"
     )
 
 
