@@ -11,6 +11,7 @@ FIRST_NAMES = ["Worker", "Loader", "Batch", "load_state"]
 # Stepmark constructs these classes and calls these members; a job does not.
 INTERNAL_CONSTRUCTORS = {"Worker", "Batch", "Dataset", "OldValues"}
 INTERNAL_MEMBERS = {
+    "activate_pass",
     "get_step_count",
     "invalidate",
     "list_verified_objects",
