@@ -88,3 +88,29 @@ them gave 49 to 64 ms for the same configuration, and so no answer.
 
 In a profile, the loop's time is the barrier at the step's end, which DDP's collectives do not replace, the swaps of the generators
 around each read, and the digests of the batches.
+
+### Measuring in turns
+
+Whole runs in alternation cannot show 2% on a shared host: on one whose virtual CPUs waited for a third of the time, single pairs ranged from -8 to +38%.
+`experiments/launcher_comparison.py` therefore keeps both jobs alive, lets them take turns of five updates on the same cores, and reports the median difference of the pairs.
+The figures above are from the earlier method.
+
+A sampling profile of the small model, in milliseconds for each update:
+
+| Part | Time | Change |
+|---|---|---|
+| Swapping the global generators around each read and each saved position | 1.1 | Once for each update instead of 2.5 times. NumPy's `set_state` takes 1 µs instead of 29 with its key in a list. |
+| Looking for a sampler's new generators at each swap | 0.4 | Once for each update too |
+| Digests of the microbatches and of their window | 0.6 | None: checkpoints store them |
+| The barrier at the step's end | 0.2, and 0.35 of waiting | None |
+| Checksums and futures of two collectives | about 0.7 | None |
+
+Three runs each, with 2 ranks on 3 cores, at a host load of 110 to 200:
+
+| Model | `torchrun` | Added before these changes, which were not measured separately | Added now |
+|---|---|---|---|
+| `2 32 2 16 400` | 19 to 21 ms | 4.09, 2.73, 3.17 ms | 2.01, 1.81, 1.77 ms (10.0, 9.6, 9.3%) |
+| `2 192 4 64 120` | 185, 176, 128 ms | | 7.9, 4.6, 8.4 ms (4.3, 2.6, 6.6%) |
+
+Both miss the target of 2%. The small model would allow 0.4 ms, which is less than the digests and the barrier take. The larger model's pairs have quartiles
+14 to 24 ms apart, so its medians are uncertain by about 3 ms. But all three exceed the 2 ms of the small one, and that rest is not explained.

@@ -68,3 +68,13 @@ That misses the target of 2%. The figures include the encrypted exchange, the re
 Under a profiler, `TorchLoader` added about 0.7 ms to each batch, so updates of a few milliseconds are slowed by far more than that share.
 
 The first measurement showed twice the time. The standbys were importing Lightning on the same three cores during the whole short run.
+
+With the [measurement in turns](framework-loops.md#measuring-in-turns), and after the loader's changes there, three runs each on 3 cores at a host load of 110 to 200:
+
+| Arguments | `torchrun` | Added |
+|---|---|---|
+| `2 128 400` | 16.4, 17.6, 12.3 ms | 0.33, 0.44, 0.13 ms (2.0, 2.5, 1.1%) |
+| `2 1024 120` | 158, 157, 154 ms | 2.4, -1.7, 0.5 ms (1.5, -1.1, 0.3%) |
+
+The second row meets the target, though its pairs have quartiles 11 to 22 ms apart. The adapter omits Lightning's broadcast for SIGTERM in each batch, which offsets a part of its own time.
+The first table came from an earlier form of the script, which ran whole jobs in alternation.

@@ -138,7 +138,6 @@ class TorchLoader:
         return self._batch
 
     def activate_pass(self) -> AbstractContextManager[None]:
-        """See LoaderBatchReader.activate_pass."""
         return self._get_reader().activate_pass()
 
     def get_cursor(self) -> object:
