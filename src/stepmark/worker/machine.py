@@ -169,9 +169,12 @@ class WorkerMachine:
             yield RunBarrier()
         if (self._control or 0) & NOT_READY and self._is_checkpoint_requested():
             timeout = max(0.0, self._permit_deadline - self._read_clock())
-            yield WaitForDirective(
-                self.has_unused_permit, 0.0 if self._was_commit_late else timeout
-            )
+            timeout *= not self._was_commit_late
+            is_local = self.pending is not None and self.pending.local and not self.uploading
+            if is_local and not (self._control or 0) & REQUESTED:
+                # Only a local snapshot's seal is missing. If it is late, a later step follows up.
+                timeout, self.is_requested = self._config.failure_timeout / 2, True
+            yield WaitForDirective(self.has_unused_permit, timeout)
             yield RunBarrier(NOT_READY * (self.phase is WorkerPhase.VERIFYING))
             is_late = self._read_clock() >= self._permit_deadline
             self._is_commit_late = is_late and self.phase is WorkerPhase.COMMITTING

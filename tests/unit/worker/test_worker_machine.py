@@ -87,6 +87,17 @@ def test_request_stays_pending_until_a_new_permit_arrives():
     assert list_snapshots(run_step(rank)) == [(2, 3, False)]
 
 
+@pytest.mark.parametrize(("is_local", "expected"), [(True, [(2, 6, False)]), (False, [])])
+def test_only_an_upload_makes_the_job_skip_a_scheduled_checkpoint(is_local, expected):
+    rank = Rank(Permit(1, due=True, local=is_local), step=3, checkpoint_steps=5)
+    assert list_snapshots(run_step(rank)) == [(1, 4, False)]
+    actions = run_step(rank)
+    timeouts = [action.timeout for action in actions if isinstance(action, WaitForDirective)]
+    assert (timeouts, list_snapshots(actions)) == ([2.5 if is_local else 1.0], [])
+    rank.directive = WorkerDirective(permit=Permit(2), local_attempt=1)
+    assert list_snapshots(run_step(rank)) == expected
+
+
 @pytest.mark.parametrize("checkpoint_steps", [None, 1])
 def test_no_rank_takes_a_snapshot_until_all_have_verified_their_steps(checkpoint_steps):
     ranks = [Rank(Permit(1, due=True), 10, checkpoint_steps, count) for count in (1, 3)]
