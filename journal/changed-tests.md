@@ -642,4 +642,5 @@ The first test of the table no longer shows that a worker maps its second buffer
 | The test of held commits and a generation's first | It asserts that there is no estimate, not that nothing is gated. | Gating no longer needs a sample. |
 | Two tests of the workers' estimate of an upload's delay | Deleted with that code | `test_upload_samples.py` has both for the leader's estimate. |
 | The forced gating of the cluster tests, the audit and the simulator | It gives a duration instead of a rate. | The durations equal those of the old rates, and the simulator keeps its timeout. |
+| `test_one_straggler_does_not_decide_the_estimate`; the two tests of shorter and longer uploads | The first allows 0.4 s. The others use smaller parts. | The trimmed mean includes the prior. Large parts now reach the limit of 48 s in every case. |
 | `test_upload_behind_closed_gates_keeps_its_schedule` | It also runs with a duration. | |

@@ -93,10 +93,10 @@ The permit carries it to the workers, which report it to a next leader.
 
 | Rule | Reason |
 |---|---|
-| The median of 15 samples of whole steps and one [predicted value](gated-duration.md) | From two samples on, one straggler decides nothing. |
+| The mean of 15 samples of whole steps and one [predicted value](gated-duration.md), without a fifth at each end | From two samples on, one straggler decides nothing. A median [was too low](gated-duration.md#on-real-machines). |
 | A single sample counts as at most four times the prediction | The same, before that |
-| At least the same median of the mean rank's own work | It is a lower bound with little noise. |
+| At least the same mean of the mean rank's own work | It is a lower bound with little noise. |
 | The pause is the 90% quantile of the ranks' medians | With uneven states, the job waits for the large ranks. |
 
-For a true 0.3 s on 64 ranks and a prediction of twice that, the **simulated** estimate has a median of 0.33 s with 8 busy steps (0.27 to 0.50 s from the 10th to the 90th
-percentile), and 0.37 s with 15 (0.27 to 0.62 s). That raises `sqrt(2C/M)` by 1 and 2%. The part of the longest pause that the other ranks wait for counts twice.
+For a true 0.3 s on 64 ranks and a prediction of twice that, the **simulated** estimate has a median of 0.32 s with 8 busy steps (0.28 to 0.47 s from the 10th to the 90th
+percentile), and 0.36 s with 15 (0.27 to 0.56 s). That raises `sqrt(2C/M)` by 1 and 2%. The part of the longest pause that the other ranks wait for counts twice.

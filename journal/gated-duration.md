@@ -66,4 +66,28 @@ the holders is cheaper for each byte than a burst. That was [measured at 400 MB]
 | Local snapshots with three buffers | They continue during the upload. |
 | With one buffer | They wait for the commit. The model counts that. |
 | `worker.request_checkpoint()` during an upload | It ends the gating only once a local snapshot's permit lets it take its snapshot. Regular requests limit the later durations to 80% of their interval. |
-| The upper limit | 400 s, so that the longest interval keeps its quiet steps |
+
+## On real machines
+
+The sections above describe the first version, ba91155f, which allowed 400 s. One run of each job **measured** it on two-core VMs, with 64 ranks and a fixed interval.
+Some hosts were contended: their rank took up to 3.0 s for 1.8 s of CPU time, and was last in most steps of an upload.
+
+| Job | Gated | Paced |
+|---|---|---|
+| 0.1 to 2.5 GB | Durations of 76 to 132 s, with 95 to 97% of the bytes in waits. Raw C was 21 s (11 to 31, 3 samples). | 16 s and L = 31 s, in the earlier run |
+| 400 MB | 69 and 81 s, with 99% in waits. The leader estimated 10.6 s, and returned to pacing. | Raw C was 5.2 s (2 samples), and L 17 s. |
+
+**The model and the simulation were wrong: bytes that move in waits are not free on contended hosts.** A step of a gated upload took 0.15 to 0.4 s longer, not 0.02 s.
+The large ranks also waited more than I had simulated. So the model expected long uploads to remove nearly all of C, and filled the interval with them.
+These runs cannot tell whether the delay follows the duration or the bytes. A shorter upload is better in both cases.
+
+| Fault | Change |
+|---|---|
+| Uploads of minutes | L is again limited to 48 s. A part that does not fit is still gated, at a steady rate. |
+| The duration ignored the gated samples | What they cost beyond the prediction counts as a delay of each step. Its least value is 30 ms, and more if paced uploads are dear. |
+| The leader estimated 3 to 4 s. By the step logs, its samples were about 1, 3, 20, 25, 22 and 5 s, the first two against slow quiet steps. | A trimmed mean replaces the median, and gives about 11 s for them. |
+| An interval of steps seemed longer after a slow upload, so the next left no quiet step | It is computed from the quiet steps. |
+| A local snapshot one step before a scheduled checkpoint had no successor's permit yet, so the checkpoint was skipped | The ranks wait longer for it, and otherwise request the checkpoint. |
+
+The simulated choices are now 43 s at 400 MB, as before the model, and 37 s for the preemptible fleet, with 5.9 to 10.2% lost time against 10.0% for pacing.
+**Nothing has yet shown that gating gains with gigabytes.** If it does not, the leader returns to pacing from its samples.

@@ -69,7 +69,7 @@ while they wait. It takes the holders to be free, and omits the cost of finishin
 **Starting the slow ranks at once loses.** Their bytes cost the same at any rate, but each wait that they skip would have carried
 some for nothing. So with local snapshots the limit is now 48 s, not 36 s, unless that would keep checkpoints further apart. The leader
 also compares gated and paced uploads by the mean time. The price is a later commit, which several simultaneous losses may discard.
-[A model](gated-duration.md) has since replaced both limits.
+[A model](gated-duration.md) now chooses the duration, up to 48 s.
 
 ## Commits of gigabytes
 

@@ -7,7 +7,12 @@ import pytest
 
 from stepmark.coordinator.checkpoint.measurements import CommitMeasurements
 from stepmark.coordinator.checkpoint.upload_mode import PROBE_PERIOD
-from stepmark.coordinator.checkpoint.upload_model import FIXED_STEP_COUNT, LossModel
+from stepmark.coordinator.checkpoint.upload_model import (
+    FIXED_STEP_COUNT,
+    LossModel,
+    MachineLoad,
+    UploadModel,
+)
 from stepmark.coordinator.checkpoint.upload_samples import SAMPLE_COUNT
 from stepmark.protocol.progress import StepTimes, StepTotals
 
@@ -155,22 +160,53 @@ def test_parts_that_exceed_the_waits_are_gated_from_the_second_checkpoint():
     "change",
     [
         {"is_adoptable": False},
-        {"seconds_between_machine_losses": 900.0},
-        {"seconds_between_process_failures": 900.0},
-        {"fixed_interval_seconds": 60.0},
+        {"seconds_between_machine_losses": 450.0},
+        {"seconds_between_process_failures": 300.0},
+        {"fixed_interval_seconds": 40.0},
     ],
     ids=lambda change: next(iter(change)),
 )
 def test_upload_is_shorter_if_its_latency_costs_more(change):
-    model = FLEET_MODEL._replace(seconds_between_machine_losses=7200.0)
-    seconds = choose_seconds(create_fleet_job(), model._replace(**change))
-    assert 0 < seconds < choose_seconds(create_fleet_job(), model)
+    loads = [MachineLoad(500_000_000, share) for share in (0.08, 0.2, 0.3, 0.4)]
+    model, loss = UploadModel(loads, 2.0), LossModel(0.05, 1800.0, None, True)
+    seconds = model.choose_gated_seconds(loss._replace(**change), 1.0, 0.01)
+    assert 0 < seconds < model.choose_gated_seconds(loss, 1.0, 0.01)
 
 
 def test_upload_is_longer_if_bytes_during_steps_cost_more():
-    cheap = create_fleet_job(paced_costs=(8.0, 31.0), gated_costs=(1.0, 40.0))
-    model = FLEET_MODEL._replace(seconds_between_machine_losses=7200.0)
-    assert 0 < choose_seconds(cheap, model) < choose_seconds(create_fleet_job(), model)
+    model = UploadModel([MachineLoad(500_000_000, 0.2)], 2.0)
+    cheap, dear = (model.choose_gated_seconds(FLEET_MODEL, factor, 0.03) for factor in (0.3, 1.0))
+    assert 0 < cheap < dear
+
+
+def test_upload_is_shorter_if_gated_ones_delay_every_step():
+    settings = {"paced_costs": (2.7, 15.0), "machine_bytes": (100e6, 100e6, 100e6, 800e6)}
+    contended, quiet = Job(gated_costs=(2.0, 25.0), **settings), Job(**settings)
+    assert 0 < choose_seconds(contended, MAIN_MODEL) < choose_seconds(quiet, MAIN_MODEL)
+
+
+def test_upload_of_large_parts_does_not_fill_the_interval():
+    job = create_fleet_job()
+    job.run_commits(1)
+    assert job.modes.choose_gated_seconds(FLEET_MODEL._replace(fixed_interval_seconds=145.0)) == 44
+
+
+def test_estimate_counts_the_expensive_half_of_the_uploads():
+    job = create_fleet_job()
+    job.run_commits(1)
+    job.modes.choose_gated_seconds(FLEET_MODEL)
+    for delay in (1.0, 3.0, 20.0, 25.0, 22.0, 5.0):
+        job.gated_costs = (delay, 60.0)
+        job.run_commit(is_gated=True)
+    assert 10 < job.modes.estimate_delay(is_gated=True) < 14
+
+
+def test_repeated_choices_do_not_raise_the_weight_of_one_sample():
+    job = Job(gated_costs=(100.0, 30.0))
+    assert job.run_commits(2) == [False, True]
+    for _ in range(10):
+        job.modes.choose_gated_seconds(MAIN_MODEL)
+    assert job.modes.estimate_delay(is_gated=True) < 4
 
 
 def test_cost_is_the_delay_of_whole_steps_and_of_the_longest_pauses():
@@ -197,4 +233,4 @@ def test_one_straggler_does_not_decide_the_estimate(outlier_index, outlier_secon
         job.paced_costs = (outlier_seconds if index == outlier_index else 2.0, 15.0)
         job.run_commit(is_gated=False)
         assert 0 <= job.modes.estimate_delay(is_gated=False) < 8
-    assert job.modes.estimate_delay(is_gated=False) == pytest.approx(2.0)
+    assert job.modes.estimate_delay(is_gated=False) == pytest.approx(2.0, abs=0.4)

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from stepmark.coordinator.checkpoint.receivers import compute_receiver_weights
 from stepmark.coordinator.checkpoint.upload_model import (
+    STEP_DELAY_SECONDS,
     LossModel,
     MachineLoad,
     UploadCosts,
@@ -17,8 +18,6 @@ from stepmark.coordinator.checkpoint.upload_samples import UploadSamples, create
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import StepTotals
 
-DURATION_RATIO = 1.2
-"""Between two durations that are compared."""
 MAX_DELAY_SHARE = 0.9
 """A gated upload that is predicted to keep more of a paced one's delay is not tried."""
 MAX_WORK_DELAY_RATIO = 6
@@ -58,6 +57,10 @@ class UploadModes:
         unmatched, self._unmatched_cycle = self._unmatched_cycle, None
         self._generation, self._totals = snapshot.generation, totals
         self._commit_count += 1
+        if quiet_count := cycle.step_count - cycle.busy_step_count:
+            # Steps that an upload has delayed would make an interval of steps seem longer.
+            quiet_seconds = cycle.work_seconds + cycle.exchange_seconds - cycle.busy_step_seconds
+            self.step_seconds = min(self.step_seconds, max(0.0, quiet_seconds / quiet_count))
         if unmatched and not is_first and (sample := create_sample(unmatched, cycle, len(reports))):
             self._paced.delays.append(sample)
         if snapshot.held or was_hurried:
@@ -86,21 +89,22 @@ class UploadModes:
         paced_prior = UploadCosts(self._get_paced_prior(), model.fixed_seconds, model.fixed_seconds)
         paced = self._paced.estimate_costs(paced_prior)
         factor = paced.delay_seconds / model.paced_delay_seconds
-        predictions, seconds = {}, loss.get_max_latency_seconds() - model.fixed_seconds
-        while seconds >= model.fixed_seconds:
-            predictions[seconds] = model.predict_gated_costs(seconds, factor)
-            seconds /= DURATION_RATIO
-        fractions = {s: loss.compute_lost_fraction(costs) for s, costs in predictions.items()}
-        if not fractions:
+        # Where paced uploads cost more than predicted, hosts are contended, and all traffic does.
+        step_delay = prior_step_delay = STEP_DELAY_SECONDS * max(1.0, factor)
+        if self._gated.delays:
+            measured = self._gated.estimate_costs(UploadCosts(self._gated_prior_seconds, 0.0, 0.0))
+            step_delay = max(step_delay, model.fit_step_delay(measured, factor))
+        if not (seconds := model.choose_gated_seconds(loss, factor, step_delay)):
             return 0.0
-        seconds = min(fractions, key=lambda seconds: (fractions[seconds], seconds))
-        predicted, paced_fraction = predictions[seconds], loss.compute_lost_fraction(paced)
+        # The prior depends on no gated sample, so that an outlier cannot confirm itself.
+        predicted = model.predict_gated_costs(seconds, factor, prior_step_delay)
         self._gated_prior_seconds = predicted.delay_seconds
         if predicted.delay_seconds >= MAX_DELAY_SHARE * paced.delay_seconds:
             return 0.0
+        paced_fraction = loss.compute_lost_fraction(paced)
         gated = self._gated.estimate_costs(predicted)
         self.prefers_gating = loss.compute_lost_fraction(gated) < paced_fraction
-        may_gain = self.prefers_gating or fractions[seconds] < paced_fraction
+        may_gain = self.prefers_gating or loss.compute_lost_fraction(predicted) < paced_fraction
         is_probe = may_gain and self._commit_count % PROBE_PERIOD == 0
         return seconds if self.prefers_gating != is_probe else 0.0
 

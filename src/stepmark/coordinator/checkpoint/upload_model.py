@@ -15,14 +15,18 @@ SENDER_DELAY_SECONDS_PER_BYTE = 2e-9
 """The job's delay for the bytes that the worst machine sends during its steps."""
 MEAN_DELAY_SECONDS_PER_BYTE = 4e-9
 """The same for those of the mean machine, which also delay their holders."""
-STEP_DELAY_SECONDS = 0.02
-"""Of each step during a gated upload, also if nothing is sent outside the waits."""
+STEP_DELAY_SECONDS = 0.03
+"""Of each step during a gated upload, even within the waits. Samples may raise it."""
 FIXED_STEP_COUNT = 2
 """The steps of a gated commit apart from its upload: the seal, the first wait and the read-back."""
 INTERVAL_SHARE = 0.8
 """Of a fixed interval, so that no checkpoint is skipped."""
+MAX_LATENCY_SECONDS = 48.0
+"""Gated uploads of 70 to 130 s were predicted to gain, and cost as much as paced ones or more."""
 UNADOPTED_SHARE = 0.2
 """Of the machine losses during an upload, those that discard it although the part is durable."""
+DURATION_RATIO = 1.2
+"""Between two durations that are compared."""
 MAX_LOAD_COUNT = 64
 
 
@@ -59,7 +63,7 @@ class LossModel(NamedTuple):
         interval = min(
             self.fixed_interval_seconds or math.inf, self.seconds_between_machine_losses / 2
         )
-        return min(INTERVAL_SHARE * interval, MAX_CHECKPOINT_SECONDS / LATENCY_FACTOR)
+        return min(INTERVAL_SHARE * interval, MAX_LATENCY_SECONDS)
 
     def compute_lost_fraction(self, costs: UploadCosts) -> float:
         """Without a fixed interval, it assumes the one that choose_intervals returns for costs."""
@@ -79,7 +83,7 @@ class LossModel(NamedTuple):
 
 
 class UploadModel:
-    """Its delays are those of the measured machines, until the caller passes a delay_factor."""
+    """Its delays are those of the measured machines, times the caller's delay_factor."""
 
     def __init__(self, loads: Iterable[MachineLoad], step_seconds: float) -> None:
         """Of many loads it keeps an even sample, with the one that needs the longest."""
@@ -89,13 +93,32 @@ class UploadModel:
         self.fixed_seconds = FIXED_STEP_COUNT * step_seconds
         self.paced_delay_seconds = self._predict_sending_delay(0.0)
 
-    def predict_gated_costs(self, seconds: float, delay_factor: float = 1.0) -> UploadCosts:
+    def choose_gated_seconds(
+        self, loss: LossModel, delay_factor: float, step_delay: float
+    ) -> float:
+        """Return the duration that loses the least time, or 0 if none fits."""
+        seconds, fractions = loss.get_max_latency_seconds() - self.fixed_seconds, []
+        while seconds >= self.fixed_seconds:
+            costs = self.predict_gated_costs(seconds, delay_factor, step_delay)
+            fractions.append((loss.compute_lost_fraction(costs), seconds))
+            seconds /= DURATION_RATIO
+        return min(fractions)[1] if fractions else 0.0
+
+    def fit_step_delay(self, measured: UploadCosts, delay_factor: float) -> float:
+        """Return the delay of each step that explains the costs of gated uploads, if any."""
+        seconds = max(self.fixed_seconds, measured.latency_seconds - self.fixed_seconds)
+        sending_delay = self.predict_gated_costs(seconds, delay_factor, 0.0).delay_seconds
+        return max(0.0, measured.delay_seconds - sending_delay) * self._step_seconds / seconds
+
+    def predict_gated_costs(
+        self, seconds: float, delay_factor: float, step_delay: float
+    ) -> UploadCosts:
         """What does not fit into the waits of that many seconds is sent during the steps."""
         predictions = []
         for rate in IDLE_BYTES_PER_SECOND:
             times = [min(seconds, load.compute_waiting_seconds(rate)) for load in self._loads]
             delay = delay_factor * self._predict_sending_delay(rate * seconds)
-            delay += STEP_DELAY_SECONDS * max(times) / self._step_seconds
+            delay += step_delay * max(times) / self._step_seconds
             latencies = (self.fixed_seconds + t for t in (max(times), statistics.fmean(times)))
             predictions.append((delay, *latencies))
         return UploadCosts(*map(statistics.fmean, zip(*predictions, strict=True)))

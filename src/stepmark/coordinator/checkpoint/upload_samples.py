@@ -8,6 +8,8 @@ from stepmark.coordinator.checkpoint.upload_model import UploadCosts
 from stepmark.protocol.progress import StepTotals
 
 SAMPLE_COUNT = 15
+TRIMMED_SHARE = 0.2
+"""Of the samples, at each end."""
 MAX_PRIOR_RATIO = 4
 """A single sample may be a straggler's, so it counts as at most this multiple of the prior."""
 
@@ -33,6 +35,12 @@ def create_sample(busy: StepTotals, quiet: StepTotals, rank_count: int) -> Uploa
     )
 
 
+def _compute_trimmed_mean(values: list[float]) -> float:
+    """A median would ignore the expensive half of the uploads, and a mean no straggler."""
+    count = max(1, int(TRIMMED_SHARE * len(values)))
+    return statistics.fmean(sorted(values)[count:-count])
+
+
 class UploadSamples:
     """The recent uploads of one mode, also of earlier generations."""
 
@@ -45,14 +53,14 @@ class UploadSamples:
         return max(0.0, statistics.median(sample.work_delay_seconds for sample in self.delays))
 
     def estimate_delay(self, prior_seconds: float) -> float:
-        """The prior counts as one sample. Medians keep a slow machine's seconds out."""
+        """The prior counts as one sample."""
         if not self.delays:
             return prior_seconds
         columns = zip(*self.delays, strict=True)
         if len(self.delays) == 1:
             delay = min(max(0.0, *self.delays[0]), MAX_PRIOR_RATIO * prior_seconds)
             return (prior_seconds + delay) / 2
-        return max(0.0, *(statistics.median([prior_seconds, *column]) for column in columns))
+        return max(0.0, *(_compute_trimmed_mean([prior_seconds, *column]) for column in columns))
 
     def estimate_costs(self, prior: UploadCosts) -> UploadCosts:
         latencies = map(statistics.median, zip(*self.latencies or [prior[1:]], strict=True))
