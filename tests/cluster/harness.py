@@ -21,6 +21,8 @@ COMMAND = [sys.executable, "-m", "stepmark"]
 TIMEOUT_SECONDS = 90
 FRAMEWORK_TIMEOUT_SECONDS = 240
 """For a launch that imports a training framework again after each fault."""
+MAX_IDLE_SECONDS = 45
+"""The longer timeout is only for computing: such a launch may wait this long in total."""
 
 
 def run_command(*arguments, check=True, **options):
@@ -79,6 +81,15 @@ def has_ended(process):
         return True
 
 
+def is_tree_idle(pid):
+    """Whether neither the process nor a descendant is runnable or waits for a disk."""
+    with suppress(psutil.NoSuchProcess):
+        root = psutil.Process(pid)
+        states = {process.status() for process in (root, *root.children(recursive=True))}
+        return not states & {psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP}
+    return False
+
+
 def kill_launchers(launchers):
     """The kernel kills each node with its launcher."""
     running = [launcher for launcher in launchers if launcher.poll() is None]
@@ -120,7 +131,17 @@ class Cluster:
         return self.start(target, *args, **options).wait(exit_code)
 
     def wait(self, exit_code=0, timeout=TIMEOUT_SECONDS):
-        wait_until(lambda: self.process.poll() is not None, self.read_log, timeout)
+        idle_seconds, sample_time = 0.0, time.monotonic()
+
+        def has_exited():
+            nonlocal idle_seconds, sample_time
+            previous_time, sample_time = sample_time, time.monotonic()
+            if timeout > TIMEOUT_SECONDS and is_tree_idle(self.process.pid):
+                idle_seconds += sample_time - previous_time
+            assert idle_seconds < MAX_IDLE_SECONDS, f"the launch has stalled\n{self.read_log()}"
+            return self.process.poll() is not None
+
+        wait_until(has_exited, self.read_log, timeout)
         assert self.process.returncode == exit_code, self.read_log()
         return self
 
