@@ -1,16 +1,17 @@
 # Recorded client histories
 
-The recorder runs 5 to 12 `stepmark node` machines, each in a network namespace, under random faults, while clients send commands.
+The recorder runs 5 to 20 `stepmark node` machines, each in a network namespace, under random faults, while clients send commands.
 The checker compares the record with a model that does not import Stepmark. They need root, iproute2 (with `tbf`), nftables and gcc,
 and use the `stepmark` next to `sys.executable`. A run takes about 1.2 cores. Do not edit `job.py` or its models during one.
+Each machine and client has its own session, so with the scheduler's autogroups other work on the same cores starves.
 
 ```sh
-./run_batch.sh runs 100 140 HEAD               # seeds 100 to 105 at once, on a copy of that commit's source; checks them
+./run_batch.sh runs 100 140 HEAD 10           # seeds 100 to 109, one for each core at once, on a copy of that commit's source; checks them
 python recorder.py runs 7 240                 # seed 7, about 240 s of faults; add episode names to select them
 python recorder.py runs 8 0 create            # only faults during --create (about 30 s)
 python recorder.py runs 9 600 long            # faults of 130 to 320 s; not in the default mix
 python checker.py runs/7                      # exits 1 on a violation; HISTORY_VERBOSE=1 also lists refused requests
-python checker.py --self-test runs/7          # plants up to 37 violations in a complete run
+python checker.py --self-test runs/7          # plants about 50 violations in a complete run
 python count_features.py runs/[0-9]*          # how often each feature and episode really occurred
 python show_history.py runs/7 60 90
 python local_disk_faults.py runs 10 120       # `stepmark run` with temporary errors of its one disk; checks itself
@@ -18,11 +19,11 @@ python local_disk_faults.py runs 10 120       # `stepmark run` with temporary er
 
 | Variable | Effect |
 |---|---|
-| `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. Only this variable selects `wide19`, `racks18` (both relay the record) and `uneven_racks` (storage nodes without a vote), `fleet12`, `fleet12_no_spare`, `racks10_1_1`, `racks4_2_1`, `racks3_3_2`, `no_spare6`, `no_spare7` and `no_spare_split`, and `resize5`, `resize8` and `resize_split`, which run the resizable job. |
-| `HISTORY_FEATURES` | Names from [Features](#features), separated by spaces. `run_batch.sh` selects them by the seed, apart from `slow_import`. |
+| `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. Only this variable selects `wide19`, `racks18` (both relay the record) and `uneven_racks` (storage nodes without a vote), `fleet12`, `fleet12_no_spare`, `fleet20`, `racks10_1_1`, `racks4_2_1`, `racks3_3_2`, `no_spare6`, `no_spare7` and `no_spare_split`, and `resize5`, `resize8` and `resize_split`, which run the resizable job. |
+| `HISTORY_FEATURES` | Names from [Features](#features), separated by spaces. `run_batch.sh` selects them by the seed. |
 | `HISTORY_OPTIONS` | Further options of `stepmark node`, such as `--prestart`. An earlier release does not get them. |
 | `HISTORY_OLD_CLI` | The `stepmark` of an earlier release, which begins the job and is killed. `run_batch.sh` takes it as `OLD_CLI`. |
-| `HISTORY_S3=1` | Archives to SeaweedFS (`weed` on `PATH`) in the bridge's namespace, through the proxy in `s3_server.py`. |
+| `HISTORY_PREVIOUS_CLI` | The same for a release with format 6, which has every feature. `run_batch.sh` takes it as `PREVIOUS_CLI`. |
 | `HISTORY_COORDINATORS` | `--coordinators`, 1 to 3; by default the seed selects it. |
 | `HISTORY_KNOWN=1` | Adds triggers of known losses: `EIO` on reads, a pause before the loss of two domains, and a repeated `--create` with `--storage-nodes 3`. |
 
@@ -52,8 +53,8 @@ python local_disk_faults.py runs 10 120       # `stepmark run` with temporary er
   or an import may change the count of a committed step. Its input is a `range` if an earlier release begins it.
 - `records` and `audit` are compared with the ids of a run without faults.
 - `disks.py` counts each manifest's copies once a node has accepted its record, for `manifest_on_minority` and `manifest_in_one_domain`.
-- Checks: `client_reports_loss`, `drained_machine_runs_rank` and `stale_read_in_partition`. The self-test does not plant
-  the second. `[compare: NAME]` after a violation names a known bug with that symptom; confirm it with `show_history.py`.
+- Checks: `client_reports_loss`, `drained_machine_runs_rank` and `stale_read_in_partition`.
+  `[compare: NAME]` after a violation names a known bug with that symptom; confirm it with `show_history.py`.
 
 ## Features
 
@@ -63,11 +64,16 @@ execution of the same steps has replaced is detected too. With a feature that ha
 | Name | Job | Episodes |
 |---|---|---|
 | `adoption` | Fixed intervals, and uploads of several seconds | `lose_during_upload`: machines with small parts are lost. Kills, cuts or a stop follow the event `adoption`. |
-| `disk_snapshots` | `--snapshot-buffers 1` | `snapshot_file_damage`: the unlinked files are corrupted or truncated before a recovery. |
+| `disk_snapshots` | `--snapshot-buffers 1` | `snapshot_file_damage`: the unlinked files are corrupted or truncated before a recovery. In a batch, `sitecustomize.py` logs each load of one. |
 | `prestart` | `--prestart`. The set-up reads a file through the C library. | `tracer_fault`: tracers are killed or paused, and that file changes. |
+| `short_memory` | Each machine has its own `/proc/meminfo`, in a private mount namespace. No real limit applies. | `memory_shortage`: the reported memory falls and rises again, each time with faults. |
+| `s3` | Archives to SeaweedFS (`weed` on `PATH`) in the bridge's namespace, through the proxy in `s3_server.py`. | `s3_storm`, `migrate` |
+| `fleet_name` | `--join` has a name with every machine's address, from a private `/etc/hosts`. After a move it has only that name. | `move_all`, `lose_coordinators` |
+| `gating` | Uneven ranks and no upload rate, so that the leader may gate | |
+| `notices` | | `mass_notice`, `sigterm`, `interrupted_notice` |
 | `slow_import` | An import of 3.2 s of CPU time, for idle extra agents | `lose_ranks` |
 | `phases` | Eight phases, of which seven end by step 431. Not with a resizable layout or an earlier release. | |
-| `non_finite` | Rank 0 logs NaN from a random step on. Not with an earlier release. | |
+| `non_finite` | Rank 0 logs NaN from a random step on, or the last rank adds infinity to a sum, in that step or from it on. Not with `HISTORY_OLD_CLI`. | |
 | `stop_at_step` | | `stop_at_step`: a launch with that option, under faults |
 | `disks` | | `old_disk` requires a backup with all of the image's fragments. `second_host` requires the refusal of a second `--host`. |
 
@@ -75,5 +81,5 @@ execution of the same steps has replaced is detected too. With a feature that ha
 
 - The random schedules met only one of the core tester's eight finds. The others came from reading, so a clean run shows little about narrow windows.
 - Not recorded: changed options or code between launches, a disk of another job, delayed packets (no netem),
-  a DNS name in `--join`, `--allow-change workers@STEP`, and more than 19 storage nodes. Liveness bounds are loose (100 s), and the promises on datasets, state and PyTorch are not checked.
+  a name server, `--allow-change workers@STEP`, and more than 20 storage nodes. Liveness bounds are loose (100 s), and the promises on datasets, state and PyTorch are not checked.
 - The checker ignores tracebacks of `OSError`, which the injected disk errors cause while a node starts.
