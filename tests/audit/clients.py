@@ -67,9 +67,13 @@ class Clients:
 
     def run_command(self, name, *arguments, kind=None, **fields):
         command = [*COMMAND, name, *self._deployment.get_client_options(), *map(str, arguments)]
+        # These commands start the nodes of a local job that has ended, which need the probes too.
+        environment = self._deployment.create_environment() if name in ("pin", "rollback") else None
         start_time = read_clock()
         try:
-            result = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
+            result = subprocess.run(
+                command, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS, env=environment
+            )
         except subprocess.TimeoutExpired:
             return self._log.append("timeout", error="timeout", waiting_for=f"the {name} command")
         if name == "output":

@@ -97,8 +97,10 @@ class Deployment:
         credentials = Credentials(self._token, "default", self._tls, self._is_network_trusted)
         return closing(Job(addresses, credentials, None))
 
+    def create_environment(self):
+        return os.environ | create_probe_environment(self._directory)
+
     def start(self, machines, serve_only=False, extra_arguments=()):
-        environment = create_probe_environment(self._directory)
         for machine in machines:
             with (self._directory / f"launcher-{machine}.log").open("ab") as output:
                 output.write(f"--- started at {time.monotonic():.3f}\n".encode())
@@ -108,7 +110,7 @@ class Deployment:
                     stdin=subprocess.DEVNULL,
                     stdout=output,
                     stderr=output,
-                    env=os.environ | environment,
+                    env=self.create_environment(),
                     start_new_session=True,
                 )
             self._unreaped.append(launcher)
