@@ -4,6 +4,7 @@ import pytest
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
+from stepmark.quorum.proposer import ProposerPhase
 from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.notice_faults import create_notice, send_notice
@@ -261,3 +262,16 @@ def test_two_remaining_machines_get_all_data():
     cluster = start_machines(5, 5, segment_bytes=1000)
     reclaim_hosts(cluster, cluster.hosts[2:])
     assert has_full_redundancy(cluster)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_successor_of_a_signalled_leader_campaigns_without_delay(seed):
+    cluster = start_machines(seed=seed)
+    leader = cluster.find_leader()
+    proposers = [node.machine.proposer for node in cluster.list_nodes("coordinator")]
+    send_notice(cluster, leader.host)
+    cluster.run_until(lambda: leader.machine.proposer.phase is ProposerPhase.STANDBY)
+    cluster.run_for(FAILURE_TIMEOUT / 10)
+    assert sum(proposer.phase is not ProposerPhase.STANDBY for proposer in proposers) == 1
+    cluster.run_until(lambda: leader.host not in cluster.hosts)
+    finish_with_new_hosts(cluster, [leader.host])

@@ -1,6 +1,7 @@
 """When a coordinator creates the job, starts an election, and steps down."""
 
 import random
+from collections.abc import Set
 
 from msgspec.structs import replace
 
@@ -71,7 +72,8 @@ class Campaign:
         self._start_time: float | None = None
         self._contested_time: float | None = None
 
-    def advance_election(self, now: float, may_start_election: bool) -> None:
+    def advance_election(self, now: float, may_start_election: bool, draining: Set[int]) -> None:
+        """draining has the process ids of the coordinators that leave the election to others."""
         proposer, registry = self._proposer, self._registry
         if proposer.committed is None:
             registry.select_most_common_job()
@@ -86,7 +88,7 @@ class Campaign:
         proposer.observe_disks(nodes)
         problem = None
         if proposer.phase is ProposerPhase.STANDBY and may_start_election:
-            problem = self._start_election_if_due(now, nodes)
+            problem = self._start_election_if_due(now, nodes, draining)
         elif proposer.phase is ProposerPhase.STANDBY:
             self.message = "standing by"
         if proposer.phase is not ProposerPhase.STANDBY:
@@ -176,7 +178,9 @@ class Campaign:
             return f"{message}; if they are gone for good, and {BARE_MAJORITY_ADVICE}"
         return message
 
-    def _start_election_if_due(self, now: float, nodes: LiveNodes) -> str | None:
+    def _start_election_if_due(
+        self, now: float, nodes: LiveNodes, draining: Set[int]
+    ) -> str | None:
         """Return a problem that waiting cannot solve, if there is one."""
         promising_nodes = {
             node: report
@@ -208,20 +212,19 @@ class Campaign:
             failed_count = max(0, highest - record.version.generation)
             retry_intervals = compute_backoff_seconds(1, failed_count, factor=4, max_exponent=2)
             backoff = self._rng.uniform(0, retry_intervals - 1)
-            start_time = (
-                now + (self._get_election_index() / 3 + backoff) * self._config.retry_seconds
-            )
+            index = self._get_election_index(draining)
+            start_time = now + (index / 3 + backoff) * self._config.retry_seconds
         if now < start_time:
             self._start_time = start_time
         else:
             self._start_generation(nodes)
         return None
 
-    def _get_election_index(self) -> int:
-        """The hosts of --join go first. With others, only the live coordinators count."""
-        reports = self._registry.coordinators.values()
+    def _get_election_index(self, draining: Set[int]) -> int:
+        """The hosts of --join go first. With others or a drain, only the live candidates count."""
+        reports = [r for key, r in self._registry.coordinators.items() if key not in draining]
         has_moved = bool(self._info.coordinator_address) and not all(r.is_listed for r in reports)
-        if self._priority is not None and not has_moved:
+        if self._priority is not None and not (has_moved or draining):
             return self._priority
         own_key = (self._priority is None, self._info.address)
         return sum((not report.is_listed, report.info.address) < own_key for report in reports)

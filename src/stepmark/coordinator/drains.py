@@ -371,9 +371,16 @@ def list_needed_nodes(record: ControlRecord, storage: StorageMap) -> set[int]:
 
 def should_yield_leadership(context: CoordinatorContext, drains: Iterable[Drain]) -> bool:
     """Whether this coordinator is draining, and another one can take over."""
-    process_ids = _list_process_ids(context, drains)
+    process_ids = list_draining_coordinators(context, drains)
     has_successor = bool(context.registry.coordinators.keys() - process_ids)
     return context.info.process_id in process_ids and has_successor
+
+
+def list_draining_coordinators(context: CoordinatorContext, drains: Iterable[Drain]) -> set[int]:
+    """Return their process ids, which may include this coordinator's."""
+    launchers = {drain.launcher for drain in drains}
+    infos = (context.info, *(report.info for report in context.registry.coordinators.values()))
+    return {info.process_id for info in infos if _get_launcher(info) in launchers}
 
 
 def _list_process_ids(context: CoordinatorContext, drains: Iterable[Drain]) -> set[int]:

@@ -3,10 +3,10 @@
 from collections.abc import Callable
 
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.drains import should_yield_leadership
+from stepmark.coordinator.drains import list_draining_coordinators, should_yield_leadership
 from stepmark.coordinator.leader import LeaderDecision
 from stepmark.coordinator.operations import Operations
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.record import ControlRecord, Drain
 
 MAX_ISOLATED_YIELD_SECONDS = 5.0
 """Below a reader's timeout, because the other coordinators may be dead."""
@@ -28,6 +28,9 @@ class Handover:
     def may_start_election(self, now: float, known: ControlRecord | None) -> bool:
         return not (self._is_draining(known) or self._is_in_minority(now)) and now >= self._deadline
 
+    def list_draining_coordinators(self, known: ControlRecord | None) -> set[int]:
+        return list_draining_coordinators(self._context, self._list_drains(known))
+
     def revise_decision(
         self,
         now: float,
@@ -48,13 +51,13 @@ class Handover:
 
     def _is_draining(self, known: ControlRecord | None) -> bool:
         """Whether it is draining and another coordinator can take over. No other creates a job."""
-        complete = (
-            [drain for drain in known.membership.drains if drain.is_complete] if known else []
-        )
-        drains = complete + self._operations.list_drains()
         return bool(self._context.registry.job_id) and should_yield_leadership(
-            self._context, drains
+            self._context, self._list_drains(known)
         )
+
+    def _list_drains(self, known: ControlRecord | None) -> list[Drain]:
+        recorded = known.membership.drains if known else ()
+        return [drain for drain in recorded if drain.is_complete] + self._operations.list_drains()
 
     def _is_in_minority(self, now: float) -> bool:
         """Whether another coordinator has long reached enough agents while this one has not."""

@@ -177,7 +177,9 @@ class CoordinatorMachine:
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.set_coordinators((context.info.address, *addresses))
         may_start_election = self._handover.may_start_election(now, proposer.known)
-        self._campaign.advance_election(now, may_start_election and not self._lacks_reports)
+        draining = self._handover.list_draining_coordinators(proposer.known)
+        may_start_election &= not self._lacks_reports
+        self._campaign.advance_election(now, may_start_election, draining)
         proposer.handle_reports(now, registry.get_acceptors())
         if proposer.phase is ProposerPhase.LEADING:
             self._advance_term(now)

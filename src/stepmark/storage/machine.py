@@ -306,11 +306,12 @@ class StorageMachine:
             return []
         if acceptor.confirmed and self._confirmed_version is None:
             self._confirmed_version = acceptor.durable.accepted
+        has_resigned = not directive.active and self._leader_time > float("-inf")
         self._leader_time = now if directive.active else float("-inf")
         actions = [*self._apply_commit(directive.committed), *self._persist_changes()]
         if directive.offer:
             actions += self.manifests.handle_offer(directive.job_id, directive.offer)
-        if before != self._get_urgent_fields():
+        if has_resigned or before != self._get_urgent_fields():
             actions.append(self._publish_report(now))
         return actions
 
