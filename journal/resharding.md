@@ -86,7 +86,7 @@ disk that gave about 1.8 GB/s in the instrumented run below, or 3.5 s for one pa
 | The same runs, `dcp.load` alone | 5.1, 4.3, 4.8, 4.8, 5.5, 4.1 |
 
 The targets were twice a cold restore, and no longer than DCP. Three of seven runs met the first, and none the second: the resize took 1.04 to 2.1 times as long as
-DCP with `get_state_dict`. The cold restore's download begins while the job still imports PyTorch, which this table does not count. From the launch, the resize took 0.8 to 1.6 times as long as it.
+DCP with `get_state_dict`. The cold restore's download begins during the job's set-up, which this table does not count. From the launch, the resize took 0.8 to 1.6 times as long as it.
 
 On an idle 32-core AMD EPYC VM, three alternating rounds gave:
 
@@ -96,13 +96,36 @@ On an idle 32-core AMD EPYC VM, three alternating rounds gave:
 | Resize | 4.6, 4.5, 4.6 | 9.4, 8.7, 9.2 |
 | DCP, with `get_state_dict` | 3.5, 3.4, 3.3 | 7.2, 7.1, 6.9 |
 
-From the launch, the resize takes 1.3 times a cold restore, and after the set-up 1.6 to 2.4 times. **It takes 1.3 times as long as DCP either way.** The export took 21 s.
+From the launch, the resize takes 1.3 times a cold restore, and after the set-up 1.6 to 2.4 times. It took 1.3 times as long as DCP either way. The export took 21 s.
 
 One instrumented run, before [the digests passed through the page cache](resizing.md#time), took 9.2 s. The block digests took 3.6 s, the plan 0.3 s, the range reads 3.5 s and the
 restore of the assembled snapshot 0.6 s. A worker used 1.3 s of CPU time. DCP reads its files once, and has no checksums, network or encryption.
 
-- Fetching the digests in a thread during the job's set-up gave 10.7, 6.1 and 10.2 s beside 7.8, 7.5 and 11.2 s, and was dropped. A worker has no rank
-  during its imports, and this job does little else before `worker.steps`. A long set-up might repay it.
+- Fetching the digests in a thread during the job's set-up gave 10.7, 6.1 and 10.2 s beside 7.8, 7.5 and 11.2 s, and was dropped at first.
 - Reading straight into the live tensors would save at most the 0.6 s of the restore. It was not built.
 
 The DCP export of these 6.4 GB took 63 s in one run, in one thread.
+
+### The range reads
+
+Time stamps on 32-core EPYC VMs without other work showed that the disk was not the longest phase. Each row is three rounds on its own VM, except that the last two shared one.
+
+| Measured seconds | Range reads | Resize, after the set-up | DCP | Cold restore |
+|---|---|---|---|---|
+| The digests are fetched during the set-up | 3.0, 2.6, 2.5 | 5.1, 4.4, 4.3 | 3.9, 3.3, 3.4 | 3.5, 2.6, 1.9 |
+| Also, a thread maps the new snapshot's pages meanwhile | 2.4, 2.4, 3.0 | 4.5, 4.6, 6.5 | 3.5, 3.2, 4.7 | 3.2, 1.9, 2.5 |
+| Also, one request for neighbouring ranges, and 8 threads instead of 32 | 2.0, 1.7, 1.6 | 4.0, 3.7, 3.6 | 3.1, 3.1, 3.1 | 2.9, 1.9, 1.8 |
+| **The same without the mapping of pages** (chosen) | 1.6, 1.6, 1.6 | **3.4, 3.4, 3.3** | The same | The same |
+
+**After the set-up, the resize takes 1.1 to 1.9 times a cold restore, and 1.07 to 1.09 times DCP with `get_state_dict`.** `dcp.load` alone took 2.2 s. From the launch it takes
+9.5, 9.1 and 8.8 s, beside 8.8, 7.3 and 7.3 s for a cold restore and 7.4, 7.1 and 6.9 s for DCP, whose processes finish their set-up 1.8 s earlier.
+
+- The early digests hide as much of the disk's 1.4 s as the set-up lasts, which is 0.5 s here.
+- My guess was page faults: a profile of 3 ranks had half of the reads' CPU time in the first touch of huge pages, which a hypervisor must back. Mapping them early in shared
+  memory gained nothing at full size. [resize_prefault.patch](experiments/resize_prefault.patch) restores that variant, which always ran before the chosen one in a round.
+- The cost was in requests. Each range took three, two of them for its partial blocks, and every system call passed the GIL between 32 threads. For 4 to 3 ranks of 400 MB, on 4 busy cores and
+  measured once each, the reads took 1.21 s. Joined requests alone gave 0.85 s, 8 threads alone 1.17 s, and both 0.60 s.
+- Fewer threads keep 8 requests of up to 4 MiB in flight. That was not timed over a real network.
+
+What remains is 0.9 s for the disk, 0.2 s for the plan, 1.6 s for the ranges, 0.25 s for the restore and 0.3 s until the first batch. The phases do not overlap, because no byte is
+read before its digest is known. Overlapping the disk with the ranges would give about 2.5 s (projected). DCP has no digests, and no sockets.

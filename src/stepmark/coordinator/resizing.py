@@ -59,8 +59,7 @@ def build_reshardings(record: ControlRecord, storage: StorageMap) -> list[Reshar
         shared = tuple(select_slice(content, rank) for content in checkpoint.shared)
         return ManifestSlice(select_slice(checkpoint.parts, rank), shared)
 
-    size = sum(part.size for part in checkpoint.parts) // max(count, len(checkpoint.parts))
-    return [Resharding(record.job_id, create_slice(rank), holders, size) for rank in range(count)]
+    return [Resharding(record.job_id, create_slice(rank), holders) for rank in range(count)]
 
 
 def _find_used_permission(record: ControlRecord, count: int) -> Resize | None:

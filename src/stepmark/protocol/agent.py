@@ -121,8 +121,6 @@ class Resharding(Struct, frozen=True, array_like=True):
     manifest: ManifestSlice
     holders: tuple[Holder, ...]
     """Of the whole checkpoint."""
-    snapshot_size: int = 0
-    """Of a new rank, as a low estimate."""
 
 
 class Permit(Struct, frozen=True, array_like=True):

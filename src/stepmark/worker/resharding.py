@@ -41,10 +41,7 @@ def open_saved_parts(session: Session) -> Iterator[CheckpointRanges]:
     assert own
     prefetch, count = session.resize_prefetch, session.assignment.saved_world_size
     session.link.send(ProgressMessage(f"resharding the checkpoint of {count} workers"))
-    with (
-        closing(prefetch),
-        closing(create_source(session.config, session.generation, own)) as source,
-    ):
+    with closing(create_source(session.config, session.generation, own)) as source:
         objects = ObjectRanges(source, Transfer(own.job_id))
         run_tasks = _RetryingTasks(session, source).run_tasks
 

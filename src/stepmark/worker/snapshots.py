@@ -75,7 +75,6 @@ class Snapshots:
             rules.replicated_keys,
             rules.reshard,
             partial(check_structure_trust, session, self._state),
-            session.resize_prefetch.allocate_snapshot,
         )
         old_ranks = list_cursor_ranks(*position)
         with open_saved_parts(session) as parts:

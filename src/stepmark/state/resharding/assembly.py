@@ -1,7 +1,6 @@
 """Builds the snapshot of a new rank from byte ranges of the old ranks' snapshots."""
 
 from collections import defaultdict
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -41,9 +40,7 @@ class Assembly:
         self._added_sizes.append(size)
         return len(self._saved_regions) + len(self._added_sizes) - 1
 
-    def read_snapshot(
-        self, nodes: dict[int, Array], allocate: Callable[[int], memoryview]
-    ) -> memoryview:
+    def read_snapshot(self, nodes: dict[int, Array]) -> memoryview:
         """Return the snapshot in which `nodes` replace those of the template, by index."""
         template = self._template
         structure = msgspec.structs.replace(template.structure, regions=[])
@@ -54,7 +51,7 @@ class Assembly:
             structure.regions.append((end, size if region in used_regions else 0))
             end += structure.regions[-1][1]
         encoded = msgspec.msgpack.encode(structure)
-        buffer = allocate(end + len(encoded))
+        buffer = np.empty(end + len(encoded), np.uint8).data
         buffer[: HEADER.size] = encode_header(end, encoded, template.version)
         buffer[end:] = encoded
         ranges = [

@@ -21,7 +21,6 @@ class ResizeContext:
 
     Attributes:
         check_structure: Gets each old structure before any object is built from it.
-        allocate_snapshot: Returns memory of a size, which must be valid until the restore ends.
     """
 
     rank: int
@@ -31,7 +30,6 @@ class ResizeContext:
     replicated_keys: Collection[str] = ()
     reshard: ReshardFunctions | None = None
     check_structure: Callable[[Structure], None] = lambda _: None
-    allocate_snapshot: Callable[[int], memoryview] = lambda size: memoryview(bytearray(size))
 
 
 def check_reshard_functions(reshard: object) -> None:

@@ -76,7 +76,7 @@ class Resize:
 
     def read_snapshot(self) -> memoryview:
         """Return the snapshot of this rank, without the values at `resharded_keys`."""
-        return self._assembly.read_snapshot(self._new_nodes, self._context.allocate_snapshot)
+        return self._assembly.read_snapshot(self._new_nodes)
 
     def finish_restore(self, state: object) -> None:
         """Call it once `state` has the snapshot's values. It runs the job's functions in order."""
