@@ -113,4 +113,13 @@ Three runs each, with 2 ranks on 3 cores, at a host load of 110 to 200:
 | `2 192 4 64 120` | 185, 176, 128 ms | | 7.9, 4.6, 8.4 ms (4.3, 2.6, 6.6%) |
 
 Both miss the target of 2%. The small model would allow 0.4 ms, which is less than the digests and the barrier take. The larger model's pairs have quartiles
-14 to 24 ms apart, so its medians are uncertain by about 3 ms. But all three exceed the 2 ms of the small one, and that rest is not explained.
+14 to 24 ms apart, so its medians are uncertain by about 3 ms. But all three exceed the 2 ms of the small one, and that rest is not fully explained.
+Two further runs of each variant of the larger model gave:
+
+| Variant | Added |
+|---|---|
+| 2 ranks, and in both jobs glibc's `MALLOC_TRIM_THRESHOLD_`, `MALLOC_MMAP_THRESHOLD_` and `MALLOC_TOP_PAD_` so high that freed memory stays mapped | 1.7, 3.8 ms (1.0, 2.0%) |
+| 1 rank with `init_process_group`, which makes the Trainer use DDP, unlike `torchrun` with one rank | 14.3, 14.0 ms (8.1, 8.2%) |
+| 1 rank without it | 0.6, 5.3 ms (0.4, 3.2%) |
+
+The first row suggests page faults as the rest, but lies within the noise.

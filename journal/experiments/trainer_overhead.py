@@ -48,7 +48,8 @@ def run_trainer(attach):
 def train(worker):
     from stepmark.integrations.transformers import attach_trainer, init_process_group
 
-    init_process_group(worker)
+    if worker.world_size > 1:
+        init_process_group(worker)
     run_trainer(lambda trainer: attach_trainer(worker, trainer, process_local=["turns"]))
 
 
