@@ -644,3 +644,9 @@ The first test of the table no longer shows that a worker maps its second buffer
 | The forced gating of the cluster tests, the audit and the simulator | It gives a duration instead of a rate. | The durations equal those of the old rates, and the simulator keeps its timeout. |
 | `test_one_straggler_does_not_decide_the_estimate`; the two tests of shorter and longer uploads | The first allows 0.4 s. The others use smaller parts. | The trimmed mean includes the prior. Large parts now reach the limit of 48 s in every case. |
 | `test_upload_behind_closed_gates_keeps_its_schedule` | It also runs with a duration. | |
+
+## Small standbys
+
+| Test | Change | Why |
+|---|---|---|
+| `test_standby_omits_its_rank_if_only_the_code_before_that_read_fits` | With a projected shortage, a set-up that allocates nothing now starts. Two new cases expect none: for 1 GB, and without available memory. | [Such a standby frees nothing](prestart.md#standbys-without-a-rank). |

@@ -135,5 +135,9 @@ The measurement is of that moment, not of the peak before it, as for the whole w
 
 That alone changed nothing on the same 68 machines. The standby was compared with a peak of three buffers although the machine kept one,
 and the discard that precedes the move to the disk used up the generation's only attempt. With both corrected and one retry, 66 agents had a standby.
-The other two had states of 1.7 GB, where four copies barely fit, and probably used their retry before the snapshots moved. There are now two
-retries, which I have not run on those machines.
+The other two had states of 1.7 GB, where four copies barely fit, and probably used their retry before the snapshots moved. A second
+retry did not help: in the next run, both agents used all three attempts within the first five steps. Until the first snapshot, the projected peak assumes three buffers of the
+worker's size, which left them within a few megabytes of the limit. Each discard freed almost nothing, the next sample found room again, and then they had no standby for 20 minutes.
+
+So a set-up of up to 128 MiB may now use half of the reserve: it starts and stays whatever the projection says, unless the memory is nearly used up now. Larger ones are retried
+without a limit, at doubling intervals. I have not run that on those machines.

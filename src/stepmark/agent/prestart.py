@@ -4,14 +4,15 @@ Invariants:
 - An early process gets an assignment only once it waits for one, and only one that agrees with its
   forecast. So its errors, exits and hangs until then are no failures of the job.
 - Without --prestart, no early process exists while a generation runs.
-- In one generation, at most one standby and one early worker of an agent fail. Up to
-  MEMORY_RETRY_COUNT more standbys are discarded for memory.
+- In one generation, at most one standby and one early worker of an agent fail. After
+  MEMORY_RETRY_COUNT retries, standbys that are discarded for memory start ever further apart.
 
 See journal/prestart.md.
 """
 
 from dataclasses import dataclass
 
+from stepmark.backoff import compute_backoff_seconds
 from stepmark.input_versions import LATEST_RULES_VERSION, LATEST_SAMPLER_VERSION
 from stepmark.protocol.agent import AgentDirective, Assignment
 from stepmark.protocol.config import JobConfig
@@ -27,6 +28,8 @@ SLOWDOWN_FACTOR = 3
 MARGIN_TIMEOUTS = 2
 MEMORY_RETRY_COUNT = 2
 """A standby may fit once it omits its rank, or else once the snapshots have moved to the disk."""
+MEMORY_RETRY_SECONDS = 120.0
+"""From the start of the last immediate retry to the next. Each further one doubles it."""
 MEMORY_ERROR = "the machine is short of memory"
 NEW_JOB_VERSIONS = {
     "rules_version": str(LATEST_RULES_VERSION),
@@ -67,7 +70,8 @@ class PrestartPolicy:
         """new_job_versions is what a job without a checkpoint will store in its first."""
         self._new_job_versions = new_job_versions
         self.is_memory_short = False
-        """The agent must have no early process beside a generation."""
+        """A spare must have no early process, and a standby may start only without its rank."""
+        self.must_drop_standby = False
         self.has_standby_memory = True
         """Another copy of the worker would fit."""
         self.has_rankless_memory = False
@@ -81,7 +85,7 @@ class PrestartPolicy:
         self._setup_seconds = 0.0
         self._error, self._error_generation = "", -1
         self._failed_generations = {"worker": -1, "standby": -1, "retry": -1}
-        self._retry_count = 0
+        self._retry_count, self._retry_time = 0, 0.0
 
     def observe_setup(self, setup: SetupComplete, early: EarlyStart | None) -> None:
         """A standby's time includes its waits for a core."""
@@ -102,23 +106,27 @@ class PrestartPolicy:
         assignment = directive.assignment
         if not (self._config.prestart and assignment) or self.standby:
             return None
-        rank = assignment.rank if self.has_standby_memory else None
+        if self._failed_generations["retry"] == directive.generation and now < self._retry_time:
+            return None
+        rank = assignment.rank if self.has_standby_memory and not self.is_memory_short else None
         if not (forecast := self._create_forecast(directive, rank, "standby")):
             return None
         can_omit_rank = self.has_rankless_memory and self._config.workers > 1
-        if self.is_memory_short or (rank is None and not can_omit_rank):
+        if rank is None and not can_omit_rank:
             self._error, self._error_generation = MEMORY_ERROR, directive.generation
             return None
         self.standby, self._error = EarlyStart(forecast, now), ""
         return forecast
 
     def drop_standby(self, directive: AgentDirective, reason: str) -> None:
-        self.standby = None
+        standby, self.standby = self.standby, None
         if self._failed_generations["retry"] != directive.generation:
-            self._retry_count = 0
-        may_retry = reason == MEMORY_ERROR and self._retry_count < MEMORY_RETRY_COUNT
-        self._retry_count += may_retry
-        self.record_failure(directive, reason, "retry" if may_retry else "standby")
+            self._retry_count, self._retry_time = 0, 0.0
+        if standby and (exponent := self._retry_count - MEMORY_RETRY_COUNT) >= 0:
+            delay = compute_backoff_seconds(MEMORY_RETRY_SECONDS, exponent, max_exponent=8)
+            self._retry_time = standby.start_time + delay
+        self._retry_count += 1
+        self.record_failure(directive, reason, "retry" if reason == MEMORY_ERROR else "standby")
 
     def start_worker(self, now: float, directive: AgentDirective) -> EarlyStart | None:
         """Call it for a worker that has imported the job and has no assignment."""

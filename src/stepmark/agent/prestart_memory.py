@@ -6,6 +6,9 @@ from stepmark.agent.memory_usage import RESERVED_BYTES, SAMPLE_SECONDS, read_ava
 from stepmark.agent.prestart import PrestartPolicy
 from stepmark.protocol.packing import MemoryReport
 
+SMALL_SETUP_BYTES = RESERVED_BYTES // 2
+"""Such a standby may use the reserve. Ending it would free too little to end a shortage."""
+
 
 class PrestartMemory:
     def __init__(self, policy: PrestartPolicy) -> None:
@@ -32,10 +35,15 @@ class PrestartMemory:
         if report:
             peak_bytes = report.peak_bytes - (report.buffer_count - 1) * disk_part_bytes
             growth_bytes = peak_bytes - (report.used_bytes - standby_bytes)
-        free_bytes = min(read_available_bytes().values()) - max(0, growth_bytes) - RESERVED_BYTES
+        available_bytes = min(read_available_bytes().values())
+        free_bytes = available_bytes - max(0, growth_bytes) - RESERVED_BYTES
+        is_critical = available_bytes < RESERVED_BYTES - SMALL_SETUP_BYTES
+        is_large = standby_bytes > SMALL_SETUP_BYTES
+        self._policy.must_drop_standby = is_critical or (free_bytes < 0 and is_large)
         self._policy.is_memory_short = free_bytes < 0
         self._policy.has_standby_memory = free_bytes >= worker_bytes
         rankless_bytes = self._policy.rankless_bytes
+        room_bytes = max(free_bytes, min(SMALL_SETUP_BYTES, available_bytes - RESERVED_BYTES))
         self._policy.has_rankless_memory = (
-            rankless_bytes is not None and free_bytes >= rankless_bytes
+            rankless_bytes is not None and room_bytes >= rankless_bytes
         )

@@ -114,7 +114,7 @@ class WorkerSupervisor:
                 self._imported_bytes = standby.read_private_bytes()
                 standby.send(WorkerDirective(forecast=forecast))
             return
-        reason = self._standby_error or (MEMORY_ERROR if policy.is_memory_short else "")
+        reason = self._standby_error or (MEMORY_ERROR if policy.must_drop_standby else "")
         if standby.exit_code.done():
             reason = reason or f"it {describe_exit(standby.exit_code.result())}"
         if reason:

@@ -59,7 +59,15 @@ def test_peak_of_the_rank_has_precedence_over_the_standby(
 
 @pytest.mark.parametrize(
     ("available", "rankless", "expected"),
-    [(5, 1, [1]), (4, 1, [None]), (4, 2, []), (4, None, []), (2, 0, [])],
+    [
+        (5, 1, [1]),
+        (4, 1, [None]),
+        (4, 2, []),
+        (4, None, []),
+        (2, 1, []),
+        (2, 0, [None]),
+        (0, 0, []),
+    ],
 )
 def test_standby_omits_its_rank_if_only_the_code_before_that_read_fits(
     monkeypatch, available, rankless, expected
@@ -90,6 +98,25 @@ def test_standby_returns_twice_after_the_snapshots_have_moved_to_the_disk(monkey
         assert policy.start_standby(2.0, directive).rank == ASSIGNMENT.rank
         policy.drop_standby(directive, MEMORY_ERROR)
     assert not policy.start_standby(4.0, directive)
+    assert policy.start_standby(122.0, directive)
+    policy.drop_standby(directive, MEMORY_ERROR)
+    assert not policy.start_standby(361.0, directive)
+    assert policy.start_standby(362.0, directive)
+
+
+@pytest.mark.parametrize(
+    ("available", "standby", "expected"),
+    [(2, 0.07, False), (2, 1, True), (0.1, 0.07, True), (3, 1, False)],
+)
+def test_small_standby_is_dropped_only_if_the_memory_is_nearly_used_up(
+    monkeypatch, available, standby, expected
+):
+    """The rank uses 2 GB, and will need 2 more."""
+    monkeypatch.setattr(prestart_memory, "read_available_bytes", lambda: {0: available * GIGABYTE})
+    report = MemoryReport((2 + standby) * GIGABYTE, {}, peak_bytes=4 * GIGABYTE)
+    policy = PrestartPolicy(JobConfig())
+    PrestartMemory(policy).update_policy(0.0, report, 2 * GIGABYTE, standby * GIGABYTE)
+    assert policy.must_drop_standby == expected
 
 
 def test_prestarted_memory_is_used_but_not_part_of_the_peak(monkeypatch):
