@@ -48,3 +48,17 @@ redundancy of checkpoints that were about to be retired from 7 to 8. I had suspe
   most for a small part, whose upload ends early. The largest part overlaps only the read-back.
 
 **Cost.** With few spares, a drain completes later, and its machine may be reclaimed first. That is a loss which the redundancy covers.
+
+**Measured** with `random_faults.py --workers 6 --spares 2 --kinds notice`, states of 15 to 285 MB, and all eight launchers on four cores of a loaded host. One run of each version had two notices:
+
+| Seconds | Before | After |
+|---|---|---|
+| Cost of a notice, mean | 6.6 | 3.6 |
+| The held commit; it takes 1.1 to 1.3 s without a notice | 4.3, 5.6 | 2.5, 1.6 |
+| From the assignment until the ranks run | 1.1, 1.0 | 1.0, 0.8 |
+
+The early download's gain alone was not measured. The 16 s of the large run are explained by inference, because its logs were not kept.
+
+**Open: a notice during an upload.** In the next run on 68 machines, a notice came 30 s into a gated upload. The hurried rest took 18 s, and the machine was gone 12 s into the held commit,
+before its part was stored. The job lost those 12 s and 15 steps. Aborting the first upload would have left about 26 s for a commit of 17 s, but a miss then returns the job a whole interval further.
+Storing the leaving rank's part first would let an adoption finish the commit. Neither is built.

@@ -19,6 +19,7 @@ from tests.simulation.scenario_steps import (
     serve_job,
     start_cluster,
 )
+from tests.simulation.test_local_snapshot_scenarios import start_slow_upload
 
 
 def start_machines(count=12, workers=8, **settings):
@@ -275,3 +276,16 @@ def test_successor_of_a_signalled_leader_campaigns_without_delay(seed):
     assert sum(proposer.phase is not ProposerPhase.STANDBY for proposer in proposers) == 1
     cluster.run_until(lambda: leader.host not in cluster.hosts)
     finish_with_new_hosts(cluster, [leader.host])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_notice_that_lasts_for_one_upload_suffices_during_another():
+    """Each upload of the rank takes 18 of the notice's 30 s."""
+    cluster = start_machines(step_count=400)
+    agent = find_agent(cluster, 7)
+    start_slow_upload(cluster, agent, 18 / FAILURE_TIMEOUT)
+    cluster.run_until(lambda: agent.machine.upload_fraction)
+    start_slow_upload(cluster, agent, 18 / FAILURE_TIMEOUT)
+    send_notice(cluster, agent.host)
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
+    assert not cluster.list_events("failure")
