@@ -162,7 +162,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [upgraded-programs.md](upgraded-programs.md) | Resuming the programs that 0.2.0 interrupted; `--allow-change state` |
 | [library-review.md](library-review.md) | Library assumptions |
 | [shared-logic.md](shared-logic.md) | Repeated logic, retries, options and internal names |
-| [test-suite.md](test-suite.md) | The tests' time on 2 cores |
+| [test-suite.md](test-suite.md) | The tests' time on 2 cores, and the fast tier |
 
 ## Experiments and bugs
 

@@ -106,3 +106,22 @@ could meet the same race. The launcher now retries a busy port for 10 s. The tes
 `test_slow_machine_is_shown_and_replaced[train_ddp]` failed beside an audit, at a load average of 120 on 32 cores. It fails in the
 same way on two cores with six busy loops. There the ranks took 20 s to start, and the remaining minute could not repay twice
 that, so the planner rightly moved nothing. The test is unchanged, and so assumes a start of under about 20 s.
+
+## The fast tier
+
+`scripts/test --fast` must take under two minutes, and need no list of tests. All runs had 4 of 32 vCPUs, once each.
+
+| Selection | Tests | Pytest processes | Host's load average | Wall time |
+|---|---|---|---|---|
+| The first 3 tests of each unit file, 2 of each simulation file and 1 of each fault file | 748 | 3 | 56 to 73 | 272 s |
+| The first test of each unit and scenario file, and three with real kills (taken) | 304 | 3 | 48 to 73 | 137 s, 149 s |
+| The same | 304 | 6 | 31 to 48 | 142 s |
+| The same | 304 | 3 | 11 to 31 | 97 s |
+
+A leftover job shared those cores in all runs but the last. A time limit over a round-robin order was rejected without a run, because
+the selection would depend on the machine. A marker on each test would need upkeep.
+
+## Overlapping the stages of CI
+
+`tests/known_bugs` takes about 3 minutes, of which one script waits for 135 s, so it now runs beside the platforms. `mypy` runs
+beside the main suite. The gain is projected to be 3 to 4 minutes; the whole of CI was not timed with the change.

@@ -6,7 +6,8 @@
 
 **Fix.** It looks through wrappers with an `optimizer` or `scheduler`, and from ZeRO's local optimizer to its owner.
 
-**Test.** `test_new_rate_under_a_lambda_schedule_reaches_a_wrapped_optimizer` in `tests/unit/state/test_changed_settings.py`.
-The script holds.
+**Withdrawn in 0.5.0.** A restore no longer recomputes a rate, so [the script fails](../listed-scripts.md).
 
-**Cost.** None.
+**Test.** `test_new_rate_of_a_wrapped_optimizer_is_refused_and_the_advice_works` in `tests/unit/state/test_changed_settings.py`.
+
+**Cost.** The job assigns a new base rate in its loop.
