@@ -38,7 +38,7 @@ The predicted rows apply the formula to each run's intervals and fault counts. A
 
 - The recovery's fixed cost and a notice's cost are measured inputs of the prediction. It predicts the repeated work and the checkpoints'
   share, which are about two fifths of the loss.
-- **The new version is no faster here.** Its recoveries took 0.1 to 0.4 s longer, and I did not find out why. Its changes aim at large states,
+- **The new version is no faster here.** Its recoveries took 0.1 to 0.4 s longer, which [is no longer so](#the-slower-recoveries). Its changes aim at large states,
   long commits and long set-ups, and this job has none of them.
 - The effective L predicted 0.3 s less rework for a lost machine than in 0.4.0, and the run shows none: 1.32 s against 1.33 s. Eight recoveries
   finished an attempt, where the formula expects about 18. So **this run does not validate the effective L**.
@@ -47,3 +47,28 @@ The predicted rows apply the formula to each run's intervals and fault counts. A
 - The formula is of first order, and gaps here are only twice the interval. That makes its rework too high, so the errors partly cancel.
 
 I planned 110 faults in 13 minutes, from a trial with longer gaps and five faults. 3,200 steps are enough for that.
+
+## The slower recoveries
+
+`report_phases.py` splits each recovery by the leader's events. Profiles of the new worker, from the call of the function to its first step, were equal in both versions: 0.36 s under the profiler.
+So my guess of further imports was wrong. Two things slowed a notice:
+
+- **The evacuation** ran at full speed beside the held commit, while 0.4.0 paced it. [The ranks now come first](notices.md#the-ranks-come-first).
+- **The handover** took 0.4 to 1.2 s in both versions, if the notice struck the leader's machine. Storage nodes reported the resignation only with their next heartbeat, and the successor
+  then waited for the resigning coordinator's turn. In six simulated handovers, the election began after 0.17 to 0.35 s. Skipping that turn gave 0.09 to 0.19 s, and the immediate report then 0.04 to 0.07 s.
+  On real processes, no new generation now followed the held commit by more than 0.06 s.
+
+These are **measured** seconds from the fault until all ranks begin a step, in three alternating runs of each version. The job is the one above, with 300 steps, `--kinds kill-worker,notice` and
+`--mean-fault-seconds 1.8`, on four cores of a shared host whose load fell to 12 meanwhile. All outputs equalled the model's.
+
+| Fault | 0.4.0: count; median; each run's mean | 1e2507c0 |
+|---|---|---|
+| A killed worker, without a newer local snapshot | 5; 0.34; 0.33, 0.49 | 5; 0.34; 0.40, 0.50, 0.30 |
+| The same with a commit of the local snapshots | 7; 0.44; 0.44, 0.46, 0.45 | 7; 0.46; 0.44, 0.48, 0.46 |
+| A notice | 14; 1.09; 1.56, 1.18, 1.17 | 15; 0.98; 0.97, 1.01, 0.95 |
+
+An earlier set of six runs, before the handover's fix, gave means of 1.16 s and 1.28 s for a notice, and 0.50 s and 0.49 s for a kill with a commit.
+That commit ends 0.02 to 0.04 s later than in 0.4.0, probably because the manifest files are synced in a round of their own. A busy disk would multiply that, which may explain the 0.18 s above.
+
+A killed launcher took 2.80 s and 2.83 s, in one simultaneous run of each version with four such faults. Up to 2.5 s of it are the wait for the agent to restart with its local snapshot. The leader cannot tell a dead launcher from a
+relay that restarts, and a wrong guess would cost a whole interval, so the wait stays.
