@@ -21,8 +21,9 @@ UNCHECKED = ("--no-replay-check", *OPTIONS)
 """The replay check would stop the job before the audit's own check could fail."""
 LOCAL_SNAPSHOTS = (*OPTIONS[:-1], "30", "--snapshot-seconds", "0.1")
 LARGE_STATE = {
-    "state_bytes": (80_000_000, 300_000, 300_000),  # The copy must outlast the start of a step.
-    "frozen_fractions": (0.0, 0.0, 0.0),
+    "world_size": 2,  # The background copy needs two cores for each rank.
+    "state_bytes": (80_000_000, 300_000),  # The copy must outlast the start of a step.
+    "frozen_fractions": (0.0, 0.0),
     "step_seconds": 0.3,
     "early_write_probability": 0.4,
 }
@@ -37,11 +38,11 @@ class PlantedBug(NamedTuple):
 
 
 def create_directed_scenario(
-    faults, damage=None, is_local=True, final_faults=(), options=OPTIONS, **workload
+    faults, damage=None, is_local=True, final_faults=(), options=OPTIONS, world_size=3, **workload
 ):
     """Each fault is an episode of its own."""
     episodes = tuple(Episode(0.12, (fault,), damage) for fault in faults)
-    workload = replace(create_workload(2, world_size=3), **workload)
+    workload = replace(create_workload(2, world_size=world_size), **workload)
     return Scenario(2, workload, is_local, options, episodes, final_faults)
 
 
@@ -169,8 +170,10 @@ BUGS = {
     ),
     "shared_base": PlantedBug(
         "quorum/record.py",
-        "return older.difference(",
-        "return older.union(",
+        "[-1 - MAX_BASE_CHECKPOINTS : -1]\n\n"
+        "    def find_reusable_objects(self) -> set[StoredObject]:\n",
+        "[-1:]\n\n    def find_reusable_objects(self):\n"
+        "        return {o for newest in self.checkpoints[-1:] for o in newest.list_objects()}\n",
         "objects_verified",
         CORRUPT_BASES,
     ),
