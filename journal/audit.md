@@ -625,3 +625,8 @@ It plants none for `finite_checkpoint_lost`, `stop_step_passed`, `log_line_repea
 
 Not covered: a real shortage of memory, and so standbys without a rank; whether a restore really read a snapshot file or used an idle agent;
 sums that are not finite; the disks of a copy that has run further; an S3 archive.
+
+## After the last changes for 0.5.0
+
+[The client histories](experiments/client_history/README.md#features) now also have an S3 archive, sums that are not finite, a name with many addresses in `--join`,
+20 machines, a reported shortage of memory, and upgrades from format 6.

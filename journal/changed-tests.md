@@ -650,3 +650,34 @@ The first test of the table no longer shows that a worker maps its second buffer
 | Test | Change | Why |
 |---|---|---|
 | `test_standby_omits_its_rank_if_only_the_code_before_that_read_fits` | With a projected shortage, a set-up that allocates nothing now starts. Two new cases expect none: for 1 GB, and without available memory. | [Such a standby frees nothing](prestart.md#standbys-without-a-rank). |
+
+## Second reading of the changes after `74afbe27`
+
+A model that wrote none of them has read the sections above from "Stored runs and known issues for 0.5.0" on, and each changed or deleted line under `tests`.
+
+| Test | Verdict |
+|---|---|
+| The framework adapters' launches: 240 s instead of 90 s | Loosened, and tightened again. Four of the tests took 165 to 200 s on overloaded cores, so 90 s measured the load. But a recovery could now stall for three minutes. Such a launch may now be idle for 45 s in total, where 90 s left about 60 s. Nine launches were idle for under 2 s. Slow computation still has 240 s. |
+| The client histories' requested checkpoint: 45 s instead of 15 s with throttled uploads | The old limit was below the time that the rate imposes, and the new one was arbitrary. It is now 15 s plus two uploads of the largest part at that rate, which is under 45 s for a small state. |
+| `test_lost_time_is_right_after_the_loss_of_two_leaders` | Loosened to three steps, and tightened again. Each run has the old limit of one step, unless the heartbeats of both failovers missed a step. It is then two steps, which applied to 1 of its 16 runs. |
+| `test_one_straggler_does_not_decide_the_estimate`; the tests of shorter and longer uploads | Loosened with an intended change. They were new, and the estimator is now a trimmed mean. The comparisons of durations call the model directly, with other inputs. |
+| `test_job_that_cannot_gain_is_never_gated` | Weaker on purpose: with failures 30 s apart, 3 of 96 uploads are gated, and with a free core one. Both affect only time. |
+| The workers' two tests of an upload's delay | Strict. They had no successors, and `test_upload_samples.py` now has both. |
+| The other tests of `test_upload_mode.py`, the forced gating, `test_gated_upload.py` and `test_gating_scenarios.py` | Strict |
+| The relay's tests, `test_invalid_frames.py`, `list_durable_hosts` and the churn test's limits | Strict |
+| The simulated operator's `_has_old_member` | Strict for safety. It may act in one more case, and still only beyond the redundancy. |
+| `test_standby_omits_its_rank_if_only_the_code_before_that_read_fits` | Strict: one value changed on purpose, and two cases keep the old expectation. |
+| Lightning's refusals, now one test; `test_log_files.py`; `test_window_pool.py`; the stored racks and runs; the noise prologue | Strict: every old case remains. |
+
+The reader also changed the audit, which nobody else has read. Its `pin` and `rollback` commands now get the probes, and three planted bugs have [another line or schedule](audit.md#after-the-last-changes-for-050).
+
+Six reproductions of bugs that 0.4.0 had fixed no longer run as written. They were compared with these tests by reading:
+
+| Reproduction | Test | Verdict |
+|---|---|---|
+| A larger batch after `skip_steps` | `test_batch_size_may_grow_beyond_the_skipped_steps_of_a_new_job` | Strict, with one rank |
+| An archived token | `test_credential_that_state_dict_omits_is_named_and_not_stored` | Strict |
+| Commits after a lost variable | `test_first_checkpoint_and_new_launches_fail_until_the_variables_are_declared`, `test_recovery_after_the_last_checkpoint_is_refused` | Strict |
+| A new leader's options | `test_new_leader_uses_the_options_of_the_launch` | Strict, but simulated |
+| A validation loader with persistent processes | `test_persistent_processes_are_named_and_others_have_the_plain_draws`, `test_resume_has_the_draws_of_an_uninterrupted_run` | Strict |
+| A new base rate under a wrapped optimizer | `test_new_rate_of_a_wrapped_optimizer_is_refused_and_the_advice_works` | Not equal: the change is now refused. The changelog says so. |
