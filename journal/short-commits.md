@@ -87,7 +87,16 @@ average of 50 to 85, so the limit itself varies. Each entry is one run, in secon
 | | **With the seal in several threads** | 26.8 | 22.9 | 1.17 |
 
 Two ranks are bound by this disk. One rank is bound by its agent, which takes these CPU seconds for each GB: 0.12 for the seal, 0.14 for
-the stripe's copy, 0.42 in pyeclib, 0.18 for digests, and the rest of about 1.4 in its sockets. 16 GB did not fit the space that I had on this disk.
+the stripe's copy, 0.42 in pyeclib, 0.18 for digests, and the rest of about 1.4 in its sockets.
+
+One rank of 16 GB was **measured** later on an idle 32-core AMD EPYC VM, in alternating runs. Release 0.4.0's first run exceeded the 110 s that each had.
+
+| Version | Commit | Limit | Ratio |
+|---|---|---|---|
+| 0.4.0 | 33.6, 32.9 | 29.8, 28.7 | 1.13, 1.15 |
+| d0741e67 | 28.8, 32.4, 31.3 | 32.7, 30.5, 35.0 | 0.88, 1.07, 0.89 |
+
+Both meet the target of 1.25 on this disk, which writes about 1 GB/s. The measured limit varies by a fifth, so the ratios below 1 show no real margin.
 
 **I expected a pipeline to halve that, and it gained nothing.** `experiments/pipelined_sender` hashes and sends each stream in another thread.
 For 3 GB on a file system in memory it took 5.0 and 5.2 s, against 4.4 and 4.7 s. pyeclib holds the GIL, and the holders shared the
