@@ -72,3 +72,31 @@ On one idle 32-core machine, four alternating runs of `stepmark bench --workers 
 - The peer's L is 15 s even unpaced, so a rate below 50 MB/s would add little to L, and might lower its C. I tried that only afterwards.
 - `ece3c42` cannot resume FSDP2 if PyTorch is in a `pip install --target` directory, whose classes it takes for the
   job's. The runs use a link named `site-packages`. This version passes `stepmark check` without the link.
+
+## On contended hosts, for 0.5.0
+
+Commit ba91155f ran once for 30 minutes, between two runs of the peer, on the same 68 two-core VMs with 64 ranks of 400 MB. **That is not three alternating runs.**
+It had `--checkpoint-steps 50 --snapshot-seconds 46 --no-trial-restore`, and its output equalled the model's through a killed worker and two destroyed machines.
+A few VMs were short of their host's CPU time: the last rank of a step took up to 3.0 s for 1.8 s of CPU time. One of them was last in most steps, and the leader did not move its rank.
+
+| System | Checkpoints | C | L | R | Quiet step | Projected lost time, p = 1 |
+|---|---|---|---|---|---|---|
+| Stepmark, paced | 6 | 5.2 ± 1.8 | 20 | 2.3 | 2.7 | **3.3%** |
+| Stepmark, gated for 81 s | 1 | 12.3 | 83 | 2.3 | 2.7 | 5.6% |
+| Peer, 25 MB/s | 4 | 5.9 ± 1.3 | 19 | 59 | 4.0 | **4.0%** |
+| Peer, 50 MB/s | 3 | 6.7 ± 2.7 | 16 | 59 | 4.0 | 4.2% |
+| Peer, 12 MB/s, in the second run | 3 | 11.1 ± 9.0 | 36 | 59 | 5.1 | 5.4% |
+
+**The ratio is 0.83, and 0.92 with the gated checkpoint, against a target of a third.** On such hosts both systems pay for the same bytes on the same starved machines,
+and only the recovery differs. The leader left gating after that sample. Slow uploads were dearer for both, so the delay follows their duration too.
+The peer's R is one sample from its second run. Its first met my timeout during the recovery, and its final digests were not checked in either.
+
+Ten other VMs ran ten ranks without spares, with `--checkpoint-steps 30`, once for each job. The projections use the mean time until a part is durable.
+
+| Job | Checkpoints | C | Mean L | R of a killed worker | Projected lost time, p = 1 | Output |
+|---|---|---|---|---|---|---|
+| Synthetic, mostly paced | 5 | 4.1 ± 0.7 | 14 | 1.0 | 2.9% | The model's |
+| FSDP2, paced | 4 | 2.4 ± 1.0 | 11 | Not reached | 2.2%, without R | Not compared; my timeout ended the run |
+| DDP, gated for about 60 s | 1 | 5.1 | 61 | 7.1, with a commit | 3.6%, without R | Not compared |
+
+The synthetic job's C is twice that of the table above. The machines differ, and no earlier release ran beside it, so these runs cannot tell a regression from the hosts' load.

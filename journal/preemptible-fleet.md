@@ -52,3 +52,44 @@ Neither 0.4.0 nor the PyTorch peer ran on these machines; by its memory needs, 0
    A machine that is really silent needs only the failure timeout.
 
 No interruption struck during an upload, so this run says nothing about [finishing an open attempt](adopted-attempts.md).
+
+## The second run
+
+One **measured** run of ba91155f on 68 other VMs tested [gated uploads of any duration](gated-duration.md) and the new timeout of a recovery's commit. It took 40 minutes.
+The machine was lost by a partition, so it was really silent.
+
+```sh
+--workers 64 --prestart --checkpoint-steps 60 --snapshot-seconds 45 --seconds-between-failures 2400 --no-trial-restore --allow-change arithmetic \
+    --origin-step 490 --fault kill-worker:5:110 --fault notice:170:230 \
+    -- --steps 740 --state-mb 1300 --state-skew 0.92 --hash-rounds 3400 --setup-hash-rounds 143000
+```
+
+The output equalled the model's, and the highest peak of memory was 7.7 GB. A quiet step took 2.3 s.
+
+| Uploads | C of each, s | L, s |
+|---|---|---|
+| Gated, before the faults | 17, 25, 21 | 80 to 137 |
+| Paced, to which the leader returned | 17, 15, 15 | About 34 |
+
+| One interruption of each kind | Lost, s | Detection | Set-up | Recovery | Repeated steps |
+|---|---|---|---|---|---|
+| A killed worker | 107 | 0.2 | 76 | 5 | 26 |
+| A notice of 30 s that expired | 107 | 0.1 | 57 | 3 | 46 |
+| A partitioned machine | 257 | 5 | 0 | 16 | 236 |
+
+**The projected lost time is 17%,** with the mean C of 18 s (14 to 23) and c = 0.55 s: 13.4 points for lost machines, 2.4 for processes and 1.5 for notices.
+Repairs and set-ups add 0.7.
+
+- **I had ranked gating as the largest gain, and it lost.** The release limits a gated upload to 48 s again. That version has not run with these states.
+- The commit of the local snapshots took 29 s and was completed.
+- Two interruptions paid the set-up. For the killed worker, two machines had given up a small standby for short memory. Such a standby now stays, which has not run on many machines.
+- The notice came during an upload. The job finished that upload first, and the notice expired during the next commit. That is a known issue.
+- The partition came during a gated upload, before the machine's part was durable, so the job lost an interval and that upload's time.
+
+## The roofline
+
+The target assumed C = 1.1 s, three times the target at 400 MB. For 6%, with L = 30 s and the target's 1.5 points for processes and notices, C must be at most 2.4 s.
+The largest rank sends 3.3 GB. On such VMs, a bare socket was measured to delay a step by 0.27 s for each 400 MB that it sends slowly, and by 0.68 s for each 400 MB that it receives.
+So that rank's sending alone costs 2.2 s if it never waits, before any coding, encryption or receiving. With the 1.14 s for each GB that Stepmark's sender takes, it costs 3.8 s,
+which projects to 6.9%. A VM whose host gives it less than two cores pays several times as much, and the slowest of 64 sets the step.
+**So 6% needs the largest ranks to send only in waits that cost nothing, and these machines had no such waits.** Fewer bytes would help: a code with less parity, or states that compress.
