@@ -12,6 +12,7 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | With uploads whose duration the lost-time model chooses, what does the preemptible fleet lose? What do the PyTorch peer, DDP, FSDP2 and a job on ten machines lose? | As for C. The peer must run on the same machines as Stepmark. | Two groups of 68 two-core machines and one of 10, side by side for 35 minutes | 180 |
 | Does the control plane meet its targets with about 8,000 real ranks? | An emulator shares its cores with the leader, and stores no fragment. | About 1,000 one-core machines, after a rehearsal on a few | 300 |
 | Does the main job reach its target of lost time with default settings? This run has the first claim. | 512 ranks of 400 MB | 537 two-core machines | 420 |
+| C was several times that of 0.3.0's run on other machines. Is that the hosts' load, or a regression? | Only the same machines can tell them apart, and the cost arises in the network. | Two groups of 68 two-core machines, which run 0.4.0 and 0.5.0 in opposite orders | 85 |
 
 | Run | Core-hours | Results |
 |---|---|---|
