@@ -21,3 +21,5 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | Upload windows, on 68 machines, and a first attempt at the preemptible fleet | 72, of which 23 were idle | [short-commits.md](short-commits.md#on-68-machines) |
 | The preemptible fleet's parts, on 68 machines | 65, of which 16 went to an attempt that was ended | [preemptible-fleet.md](preemptible-fleet.md) |
 | The control plane, on 500 machines because 1,000 were not available | 131 | [large-fleet.md](large-fleet.md) |
+| The preemptible fleet again, the peer, and ten machines, on 146 | 262, of which about 25 were idle groups | [preemptible-fleet.md](preemptible-fleet.md#the-second-run), [comparison-64.md](comparison-64.md#on-contended-hosts-for-050) |
+| The main job with 480 ranks, because 537 machines were not available | 450 | [performance.md](../docs/performance.md#480-workers) |

@@ -1,6 +1,6 @@
 # Earlier measurements
 
-These figures were measured on version 0.1.0, or on development commits between it and 0.2.0. They
+Apart from the last two sections, these figures were measured on version 0.1.0, or on development commits between it and 0.2.0. They
 describe that code, and some name options that no longer exist. Current figures are in
 [docs/performance.md](../docs/performance.md).
 
@@ -410,3 +410,66 @@ intervals. After a worker's or an agent's death, R includes the commit of the lo
 | A worker is paused for 40 s | 5.0 | 22.3 |
 | The leader is killed | 2.2 | 12.2 |
 | Everything is killed and started again | 9.0 | 35.2 |
+
+## Release 0.3.0 with 512 workers
+
+These figures are from one 14-minute run of commit dee850d on 537 AMD EPYC VMs with 2 cores and 8 GiB each.
+Their speeds differ, and their encrypted traffic passes through user-space tunnels on the same cores.
+Later commits of 0.3.0 change only archives, `verify` and messages.
+Each machine ran [`stepmark node`](../docs/benchmark.md#many-machines) with fixed intervals, to get more samples:
+
+```sh
+--checkpoint-steps 24 --snapshot-seconds 46 -- --steps 290 --hash-rounds 3800 --near-end
+```
+
+Through four faults, the output and the final state equalled those of a model of the job, bit for bit.
+A step took 2.18 s, of which the median rank waited for about 0.5 s. The leader chose
+[gated uploads](../docs/architecture.md#uploading-while-ranks-wait) after two paced ones.
+
+| Figure | Measured | Target |
+|---|---|---|
+| C, 8 checkpoints | 0.17 s (-0.50 to 0.83) | 0.3 s |
+| C, corrected for changes in the slowest rank's CPU time | 0.49 s (0.02 to 0.97) | |
+| Of C: the mean rank's delay; added time in the exchange | 0.13 ± 0.05 s; 0.08 ± 0.12 s | |
+| L | 33 s | About 30 s |
+| c, 6 snapshots; the mean rank's delay | -0.03 ± 0.14 s; 0.064 ± 0.016 s | 0.05 s |
+| Pause for a snapshot; for its digests in the next step | 24 ms; 14 ms | |
+| R of a killed worker, with the commit of the local snapshots | 8.1 s | 8 s |
+| R of a silent machine, from its last message | 7.7 s | 8 s |
+| R of a machine whose processes are killed; of a killed leader | 2.6 s; 2.3 s | |
+| The leader's CPU time between checkpoints; a standby's | 15.5% of a core; 10% | 15% |
+| Peak memory of a worker and its agent | 1.8 GB | |
+
+Each R is a single sample. C is smaller than the noise of the steps, so the run cannot tell whether it
+meets its target. The projections use the mean rank's c, and the R of a silent machine and of a killed worker.
+
+| Projected lost time | With C = 0.17 s | With the corrected 0.49 s | With 0.97 s | Target |
+|---|---|---|---|---|
+| p = 1 | 0.9% | 1.3% | 1.7% | 1.1% |
+| p = 1/4 | 0.7% | 0.9% | 1.1% | 0.8% |
+
+The [trial restore](../docs/check.md) cost 41 s, and one batch of moves 12 s. In a 30-hour run they add 0.05
+percentage points. Each further batch adds 0.01, and is made only if it is expected to repay twice that.
+
+Gating needs waits, and fast machines that receive for the slow ones, so a job on ten machines gains little.
+The slowest ranks wait too little to send their whole state, and what they send during a step delays the job.
+
+## 0.4.0 against 0.3.0
+
+Both releases ran this command alternately, three times each.
+It has 8 workers of 400 MB, on one idle AMD EPYC machine with 32 cores.
+
+```sh
+stepmark bench --fault kill-worker --cores-per-worker 2 --storage-nodes 8 --hash-rounds 1000 \
+    --step-seconds 0.4 --checkpoint-steps 10 --checkpoint-count 2 --seed 7
+```
+
+| Median of the runs (least to most) | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Median pause for a snapshot | 64 ms (62 to 81) | 81 ms (65 to 83) |
+| Median L | 3.5 s (3.5 to 4.3) | 3.2 s (3.2 to 4.2) |
+| R of a killed worker | 0.66 s (0.59 to 0.67) | 0.91 s (0.89 to 0.93) |
+| The whole command | 76 s (71 to 77) | 71 s (66 to 77) |
+
+The ranges overlap, except for R. [journal/bugs](bugs/) gives the cost of each fix, also for
+archives and datasets, which this command does not measure.

@@ -99,7 +99,7 @@ round. The first checkpoint of each run is omitted, because it had no receiver w
 
 ## 512 ranks
 
-[The figures](../docs/performance.md#512-workers) are from the only run at this size. It also passed `--allow-change arithmetic`,
+[The figures](earlier-measurements.md#release-030-with-512-workers) are from one run. It also passed `--allow-change arithmetic`,
 and two requested checkpoints in the first minute gave the leader its paced sample: 3.1 s, with a mean rank's delay of 1.05 s.
 The gated samples were 0.18, 0.45, -1.22, 1.26, 0.77, 0.40, 0.20 and -0.71 s. A step varies by 0.1 s, and each sample compares 15
 steps with 6 or 7, so I trust the corrected 0.49 s more than their mean: runs 6 and 8, the
