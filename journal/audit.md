@@ -630,3 +630,72 @@ sums that are not finite; the disks of a copy that has run further; an S3 archiv
 
 [The client histories](experiments/client_history/README.md#features) now also have an S3 archive, sums that are not finite, a name with many addresses in `--join`,
 20 machines, a reported shortage of memory, and upgrades from format 6.
+Three to seven ran at once on five cores. Steps sleep, so they are control-plane tests.
+
+| Source | Seeds | Requests | Faults | Manifests | Violations |
+|---|---|---|---|---|---|
+| `74afbe27`, earlier episodes | 200,000 to 200,005; 100,051 and 100,060 again | 660 | 76 | 367 | `needless_backup` in 2 runs |
+| `86d3ad44` | 200,010 to 200,019 | 1,588 | 158 | 593 | `needless_backup` in 1 run |
+| `a0304fa7` | 200,020 to 200,029 | 2,097 | 200 | 574 | 1 fault of the recorder |
+| `4641b006` | 200,038 to 200,043; 200,038 again | 1,496 | 99 | 442 | 1 `no_progress` |
+| `28cee63d`, the final source | 200,050 to 200,057 | 1,508 | 137 | 344 | `needless_backup` in 1 run |
+
+None of the 43 runs lost data or gave a wrong state, output or metric.
+
+- `needless_backup` followed each of the four upgrades from 0.4.0, on 1 to 5 machines that started after the first election. That is documented and costs only space. The check is unchanged.
+- 200,028: `logs` exited 1, because the recorder had not served the machines without storage. It now does, and the check no longer excuses them.
+- 200,038: four requested checkpoints each took over 15 s, while the job committed six times. The audit and the simulator shared the cores, and the job's import computes for 3.2 s.
+  Overload is the likely cause, but it is not proven. A second run passed with commits of up to 15 s. Side by side, `74afbe27` and the newer source both took 1 to 5 s for such a job's commits.
+
+The 34 runs from 200,010 on, without the first of 200,038, had:
+
+| Path | Count |
+|---|---|
+| Snapshot files that a recovery loaded; refused as corrupt; as truncated | 58; 5; 4 |
+| Ranks restored on an idle extra agent | 4 |
+| Agents whose snapshots moved to the disk and back for a reported shortage | 6 |
+| Runs with a lasting sum that is not finite; with a single one; with a metric | 6; 6; 5 |
+| Runs with S3; with the fleet's name; with 20 machines | 4; 7; 4 |
+| Upgrades from 0.4.0; from format 5; from format 6 | 2; 1; 3 |
+| Commits with gated bytes; on demand; adopted | 161; 35; 6 |
+| Notices to 5 machines at once; moves of all machines; changes of the worker count | 11; 5; 5 |
+
+The self-test now also plants the five violations that it lacked, and ten more. It detected all that it planted in two runs.
+
+### The timeouts under throttled uploads
+
+Neither is a fault of the system: the option's rate explains both. The two seeds now name other schedules, which pass.
+
+- 100,051: with eight phases, the largest part has 32 MB, and 48 MB with its parity. At 1.3 MB/s that takes 37 s, and a request may wait for two uploads.
+  Seed 200,011 has the same job: its commits took up to 35 s, and its requests up to 75 s. The timeout now follows from the bytes and the rate.
+- 100,060: each agent's repairs keep that rate too, and store whole objects. Four agents need at least 73 s for 380 MB, and the check allows 70 s.
+  This is computed, not reproduced. The check is unchanged.
+
+### The audit and the simulator
+
+| Source | Seeds | Result |
+|---|---|---|
+| `c9c1c558`, audit | From 200,000 | 6 passed. 200,003 showed a wrong check. 2 timed out, and 4 were ended without a verdict. |
+| `7055fb3d`, audit, with the final source | 200,100 to 200,115 | 16 of 16 passed: 6,449 steps, 484 restores, 271 commits (64 gated), 257 faults and 8,278 status replies |
+| `28cee63d`, audit | 200,009 and 200,010, which had timed out | Both passed alone on the cores |
+| `a0304fa7`, simulator | 40 from offset 200,000 in each of 24 ranges | 2 of 960 failed |
+| `3c64a374`, simulator | 60 from offsets 301,000 to 304,000 in 20 ranges | 1,200 passed |
+| `28cee63d`, simulator | 30 or 40 from offsets 400,000 to 404,000 in 21 ranges | 710 passed, and the scenarios caught every planted bug |
+
+Both failures are older than `74afbe27`. Each is fixed, with a test that failed before:
+
+- 41,200,019: a storage node raised `KeyError` if its first write of a manifest hung.
+- 23,200,013: kills of agents during an outage of the dataset's store counted as failures at one step, and twelve ended the job. Kills of workers were already exempt.
+
+In 200,003, `manifests_on_majority` did not see the nodes that `rollback` starts for a local job. They now have the probes, and the seed passes.
+The timeouts, and one in a repetition of that seed, came from running the audit beside client histories. Autogroups gave a whole `stepmark run`
+the weight of one of about 50 sessions, and one launch took 67 s to start. The same effect had slowed the histories' own clients fivefold.
+
+33 of the audit's 37 planted bugs were detected at once. The others are detected now:
+
+- `untracked_write` and `invalid_snapshot_uploaded` need the background copy, and so two cores for each rank. Their job now has two ranks.
+- `shared_base` showed in one of two runs on `74afbe27`, and a new shortcut bypassed its line. It now always reuses the newest checkpoint's objects.
+- `archived_output_reordered` showed in the second of two runs, and is unchanged.
+
+Not covered: a real memory limit, a name server, more than 20 machines (so no relay omits a sample), the disks of a copy that has run further,
+syncs under a real power loss, and parts above 32 MB in the histories. The final source had no history with `slow_import`.
