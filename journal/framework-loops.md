@@ -123,3 +123,7 @@ Two further runs of each variant of the larger model gave:
 | 1 rank without it | 0.6, 5.3 ms (0.4, 3.2%) |
 
 The first row suggests page faults as the rest, but lies within the noise.
+
+On a 32-core VM that ran only four such comparisons, each on 6 cores, the release added 12.3, 7.9 and 11.9% to the small model, 4.2, 7.7 and 5.5% to the larger,
+and 3.9, 5.2 and 2.1% to `2 256 4 128 70`. **So the host's load was not the cause, and the added time grows with the model.** That points to the process group
+(encryption, checksums or page faults), which was not separated.

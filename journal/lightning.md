@@ -78,3 +78,5 @@ With the [measurement in turns](framework-loops.md#measuring-in-turns), and afte
 
 The second row meets the target, though its pairs have quartiles 11 to 22 ms apart. The adapter omits Lightning's broadcast for SIGTERM in each batch, which offsets a part of its own time.
 The first table came from an earlier form of the script, which ran whole jobs in alternation.
+
+On an otherwise idle VM, with 6 cores for the comparison, `2 1024 120` added 6.7, -0.1 and 7.5%. **So the target does not hold reliably.** The cause was not found.
