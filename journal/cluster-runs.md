@@ -23,3 +23,4 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | The control plane, on 500 machines because 1,000 were not available | 131 | [large-fleet.md](large-fleet.md) |
 | The preemptible fleet again, the peer, and ten machines, on 146 | 262, of which about 25 were idle groups | [preemptible-fleet.md](preemptible-fleet.md#the-second-run), [comparison-64.md](comparison-64.md#on-contended-hosts-for-050) |
 | The main job with 480 ranks, because 537 machines were not available | 450 | [performance.md](../docs/performance.md#480-workers) |
+| 0.5.0 against 0.4.0, on 136 machines | 79 | [comparison-64.md](comparison-64.md#050-against-040) |

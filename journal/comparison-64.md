@@ -100,3 +100,17 @@ Ten other VMs ran ten ranks without spares, with `--checkpoint-steps 30`, once f
 | DDP, gated for about 60 s | 1 | 5.1 | 61 | 7.1, with a commit | 3.6%, without R | Not compared |
 
 The synthetic job's C is twice that of the table above. The machines differ, and no earlier release ran beside it, so these runs cannot tell a regression from the hosts' load.
+
+## 0.5.0 against 0.4.0
+
+With 480 ranks, C was 6.6 s, and 0.3.0 had 0.2 to 0.5 s on other machines. To tell the hosts from the code, two groups of 68 two-core VMs ran 28cee63d and a9496af
+in opposite orders, with `--workers 64 --no-trial-restore --checkpoint-steps 26 --snapshot-seconds 46 -- --steps 178 --hash-rounds 3800`.
+All sampled uploads were gated, and all four outputs equalled the model's. That is two runs of each version, not three.
+
+| Version | C of each checkpoint, first group | Second group | C | Of it, the mean rank's delay | L |
+|---|---|---|---|---|---|
+| 0.4.0 | -0.4, 0.4, 7.7, 2.0 | -0.7, 3.2, 2.0, -1.5 | 1.6 ± 2.5 | 0.16 ± 0.16 | 33 |
+| 0.5.0 | -0.2, 0.2, 3.2, 3.5 | 1.6, 2.0, 5.7, 1.9 | 2.2 ± 1.6 | 0.27 ± 0.18 | 31 |
+
+**The versions do not differ beyond the noise, so 0.5.0 shows no gain in C, and a regression of a second or two is not excluded.** The same 0.5.0 cost a third of what it did
+with 480 ranks, and steps took 1.9 s instead of 2.5 s. So the machines change C by more than the release does.
