@@ -11,7 +11,7 @@ from stepmark.quorum.compat.records import FIRST_VERSION_WITH_SECTIONS, decode_f
 from stepmark.quorum.record import ControlRecord
 
 MAGIC = b"STEPMARK"
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 """Apart from the record's sections in version 6, each version only adds fields with defaults."""
 _PREFIX = struct.Struct("<8sII")
 _CHECKSUM_BYTES = 8
