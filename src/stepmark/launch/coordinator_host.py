@@ -1,6 +1,8 @@
 """The I/O layer of launch/succession.py: searches for coordinators, and starts and stops one."""
 
+import os
 import random
+import socket
 import threading
 import time
 from collections.abc import Callable
@@ -88,6 +90,12 @@ class CoordinatorHost:
         with self._lock:  # The plan then closes the address file.
             self._is_closed.set()
         self._close_server()
+
+    def close_port(self) -> None:
+        """Refuse connections, so that others can tell an exited coordinator from a slow one."""
+        self.close()
+        with socket.socket(fileno=os.dup(self._config.listener_descriptor)) as listener:
+            listener.shutdown(socket.SHUT_RDWR)
 
     def _close_server(self) -> None:
         if server := self._server:

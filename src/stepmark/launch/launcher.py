@@ -14,16 +14,15 @@ from stepmark.errors import UsageError
 from stepmark.launch.coordinator_host import CoordinatorHost
 from stepmark.launch.extra_agents import ExtraAgents
 from stepmark.launch.log_forwarding import LogForwarder
+from stepmark.launch.notice import Launcher, Notice, choose_status
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.relay_client import RelayClient
 from stepmark.launch.serving import (
-    create_stop_command,
     get_command_result,
     has_missed_job,
     is_appointed_standby,
     is_new_launch,
-    may_evacuate,
     remove_coordinator_target,
     start_repair_agent,
 )
@@ -40,6 +39,8 @@ TOTAL_POLLS_PER_SECOND = 200
 MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS = 3.0
 ROLLBACK_ANNOUNCEMENT_SECONDS = 2.0
 """How long the nodes outlast a rollback, so that a quorum reports it to the other launchers."""
+RELEASE_ANNOUNCEMENT_SECONDS = 2.0
+"""How long a serving coordinator outlasts the release of several launchers, which it reports."""
 LAST_POLL_TIMEOUT_SECONDS = 1.0
 LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
@@ -70,6 +71,10 @@ class _StatusPoller:
 
     def __init__(self, plan: LaunchPlan) -> None:
         self.status: JobStatus | None = None
+        self.quorum_time = time.monotonic()
+        """When a leader with a quorum last gave a status."""
+        self.are_coordinators_gone = False
+        """In the last poll, no coordinator had a quorum or a final state, and none was silent."""
         self.commands: Sequence[Command] = ()
         self.include_nodes = False
         self.client = ControlClient(plan.coordinators, plan.credentials, job_id=plan.job_id)
@@ -113,7 +118,7 @@ class _StatusPoller:
 
     def _poll_status(self) -> None:
         """The coordinators are asked only while the relay has had no status for one interval."""
-        client, relay, reply_time = self.client, self._relay, time.monotonic()
+        client, reply_time = self.client, time.monotonic()
         while True:
             self._poll_request.wait(min(self._interval, RELAY_POLL_SECONDS))
             is_requested = self._poll_request.is_set()
@@ -121,19 +126,31 @@ class _StatusPoller:
             if self._is_closed:
                 break
             is_direct = self.include_nodes or self.commands
-            if relay and not is_direct and (status := relay.fetch_status(client.job_id)):
+            was_silent = client.has_silent_coordinator()  # Its late reply may pass unnoticed.
+            if not is_direct and (status := self._fetch_relayed_status()):
                 client.accept_status(status)
-                self.status = status
             elif not is_requested and time.monotonic() - reply_time < self._interval:
                 continue
-            elif is_direct:
-                self.status = client.get_status(self.include_nodes, self.commands)
+            elif self.include_nodes:
+                status = client.get_status(True, self.commands)
             else:
-                self.status = client.poll_status()
+                status = (
+                    client.get_status(False, self.commands) if is_direct else client.poll_status()
+                )
+                status = choose_status(status, self._fetch_relayed_status())
             reply_time = time.monotonic()
+            is_present = bool(status and (status.has_quorum or status.state in FINAL_STATES))
+            is_silent = was_silent or client.has_silent_coordinator()
+            self.are_coordinators_gone = not (is_present or is_silent)
+            self.status = status
+            if status and status.has_quorum:
+                self.quorum_time = reply_time
         client.close()
-        if relay:
-            relay.close()
+        if self._relay:
+            self._relay.close()
+
+    def _fetch_relayed_status(self) -> JobStatus | None:
+        return self._relay.fetch_status(self.client.job_id) if self._relay else None
 
 
 def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
@@ -185,11 +202,11 @@ def run_launch(
         closing(_StatusPoller(plan)) as poller,
     ):
         supervisor = Supervisor(plan.nodes, logs.descriptor, plan.lease)
-        exit_timeout = 0.0
+        launcher, exit_timeout = _identify_launcher(plan), 0.0
         try:
             with supervisor.call_in_polls(partial(poller.follow_coordinators, supervisor)):
                 status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
-            poller.commands = ()
+            has_sent_notice, poller.commands = bool(poller.commands), ()
             logs.remove_limit()
             if plan.job.target:
                 supervisor.stop_nodes(["agent"])
@@ -200,6 +217,7 @@ def run_launch(
                 remove_coordinator_target(plan, supervisor)
             if serve:
                 serve()
+            has_left = launcher.has_left(status)
             if keep_serving and is_terminating.is_set() and status.superseded_launch_ids:
                 # A machine that missed the outcome would stop the next launch with its drain.
                 supervisor.stop_nodes(["storage"])
@@ -207,13 +225,13 @@ def run_launch(
                     _wait_for_other_machines(plan, supervisor, poller, status, {"agent"})
             elif keep_serving:
                 start_repair_agent(plan, supervisor)
-                may_get_notice = plan.machine and not is_terminating.is_set()
+                may_get_notice = plan.machine and not (has_left or has_sent_notice)
                 follow = partial(poller.follow_coordinators, supervisor, has_ended=True)
                 with supervisor.call_in_polls(follow):
                     status = _serve_job(supervisor, poller, observer, status, is_terminating)
-                if may_get_notice:
-                    _wait_for_evacuation(plan, supervisor, poller, status)
-            if plan.machine and not _has_left(plan, status) and not keep_serving:
+                    if may_get_notice:
+                        status = _wait_for_evacuation(plan, supervisor, poller, observer, status)
+            if plan.machine and not has_left and not keep_serving:
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
                     time.sleep(max(MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS, plan.job.failure_timeout))
@@ -221,7 +239,9 @@ def run_launch(
                 supervisor.stop_nodes(["storage"])
                 _wait_for_other_machines(plan, supervisor, poller, status, {"agent", "storage"})
                 supervisor.stop_nodes(["agent", "coordinator"])
-                _wait_for_coordinators(poller)
+                _wait_for_coordinators(poller, status, plan.job.failure_timeout)
+                if is_terminating.is_set() and not has_sent_notice and _stores_data(plan):
+                    status = launcher.add_needs(status)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
             supervisor.stop_nodes(["agent", "coordinator", "storage", "relay"], exit_timeout)
@@ -238,8 +258,9 @@ def _wait_for_end(
     is_created = has_joined = False
     unwritten_job_id = 0
     shown: JobStatus | None = None
-    reply_time = poll_time = time.monotonic()
-    waiting_seconds = 0.0
+    reply_time = time.monotonic()
+    launcher = _identify_launcher(plan)
+    notice: Notice | None = None
     extra_agents = ExtraAgents(plan, supervisor)
     own_addresses = _list_own_addresses(plan)
     pause_monitor = PauseMonitor(_read_boot_time(), plan.job.failure_timeout)
@@ -253,21 +274,10 @@ def _wait_for_end(
         status = poller.status and retain_progress(shown, poller.status)
         shown = status or shown
         if is_terminating.is_set():
-            poller.repeat_command(create_stop_command(plan))
-        previous_poll_time, poll_time = poll_time, time.monotonic()
-        if is_terminating.is_set() and not (status and _has_progress(status)):
-            waiting_seconds += poll_time - previous_poll_time
-        elif not (status and status.ended_launch_ids):  # Each retry of a last copy has progress.
-            waiting_seconds = 0.0
-        if waiting_seconds > 3 * plan.job.failure_timeout:
-            message = "no checkpoint could be committed after SIGTERM"
-            if shown and shown.ended_launch_ids:
-                message = f"SIGTERM left the archive out of date: {shown.message}"
-            elif shown and shown.drain_error:
-                message = f"this machine's data could not be moved: {shown.drain_error}"
-            if plan.machine:
-                message += f"; keep {plan.run_dir}, which the job needs"
-            return replace(shown or JobStatus(state="stopped"), state="stopped", message=message)
+            poller.repeat_command(launcher.create_stop_command())
+            notice = notice or Notice(time.monotonic(), launcher, plan.job.failure_timeout)
+            if result := notice.check_running_job(time.monotonic(), status):
+                return result
         end_time = poller.client.other_job_end_time
         if plan.job_id and end_time and time.monotonic() - end_time > 3 * plan.job.failure_timeout:
             raise UsageError(
@@ -294,14 +304,8 @@ def _wait_for_end(
             with suppress(OSError):  # The machine can run a rank with a full disk.
                 write_job_id(plan.run_dir, unwritten_job_id)
                 unwritten_job_id = 0
-        if _has_left(plan, status):
-            message = f"machine {plan.machine} is drained"
-            if plan.machine in status.needed_machines:
-                message = (
-                    f"machine {plan.machine} has left the job, which still needs its vote: keep "
-                    f"{plan.run_dir} until the machine rejoins, or another one has replaced it"
-                )
-            return replace(status, state="stopped", message=message)
+        if launcher.has_left(status):
+            return replace(status, state="stopped", message=launcher.describe_departure(status))
         if is_new_launch(plan, status):
             if is_terminating.is_set() and not has_joined:
                 return replace(status, state="stopped", message="this command has run no step")
@@ -311,13 +315,22 @@ def _wait_for_end(
             )
             status = replace(status, state="waiting", message=message)
         if status.state in FINAL_STATES:
-            return get_command_result(plan, status, has_joined)
+            final = get_command_result(plan, status, has_joined)
+            return launcher.add_needs(final) if notice and _stores_data(plan) else final
         extra_agents.apply_status(status)
         has_joined |= status.is_leader and not is_new_launch(plan, status)
         if (error := poller.client.authentication_error) and not is_created:
             # This machine's own coordinator answers, but only knows that nodes are missing.
             status = replace(status, message=f"{status.message}; {error}")
-        observer.show_status(status)
+        observer.show_status(notice.add_wait_message(status) if notice else status)
+
+
+def _identify_launcher(plan: LaunchPlan) -> Launcher:
+    return Launcher(plan.machine, plan.launch_id, plan.run_dir)
+
+
+def _stores_data(plan: LaunchPlan) -> bool:
+    return bool(plan.machine) and any(node.role == "storage" for node in plan.nodes)
 
 
 def _list_own_addresses(plan: LaunchPlan) -> list[Address]:
@@ -347,19 +360,25 @@ def _serve_job(
 
 
 def _wait_for_evacuation(
-    plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller, final: JobStatus
-) -> None:
+    plan: LaunchPlan,
+    supervisor: Supervisor,
+    poller: _StatusPoller,
+    observer: Observer,
+    final: JobStatus,
+) -> JobStatus:
     """Serve on after SIGTERM, until the leader has moved this machine's data, or cannot."""
     # The request ends with the launch of its generation, so it never stops a later launch.
     generation = max(final.generation, (poller.status or final).generation)
-    poller.repeat_command(replace(create_stop_command(plan), generation=generation))
-    progress_time = time.monotonic()
-    while (status := poller.status) and may_evacuate(plan, status):
-        if status.is_evacuating:
-            progress_time = time.monotonic()
-        elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
-            return
+    launcher, now = _identify_launcher(plan), time.monotonic()
+    poller.repeat_command(replace(launcher.create_stop_command(), generation=generation))
+    notice = Notice(now, launcher, plan.job.failure_timeout, now - poller.quorum_time)
+    while not (result := notice.check_served_job(time.monotonic(), status := poller.status, final)):
+        observer.show_status(notice.add_wait_message(final))
         supervisor.poll_nodes(POLL_SECONDS, is_terminating=True)
+    has_coordinator = any(node.role == "coordinator" for node in plan.nodes)
+    if has_coordinator and status and len(status.released_launchers) > 1:
+        time.sleep(RELEASE_ANNOUNCEMENT_SECONDS)
+    return result
 
 
 def _apply_rollback(status: JobStatus, latest: JobStatus) -> JobStatus | None:
@@ -371,20 +390,6 @@ def _apply_rollback(status: JobStatus, latest: JobStatus) -> JobStatus | None:
     if status.state == "failed":
         return replace(status, committed_step=latest.committed_step)
     return latest
-
-
-def _has_progress(status: JobStatus) -> bool:
-    """Whether a launcher that got SIGTERM gains anything by staying."""
-    is_blocked = status.state == "waiting" or bool(status.drain_error)
-    return status.is_leader and (status.is_evacuating or not is_blocked)
-
-
-def _has_left(plan: LaunchPlan, status: JobStatus) -> bool:
-    """Whether this launcher's drain is complete. That of an earlier launcher does not count."""
-    return plan.machine in (*status.drained, *status.needed_machines) and any(
-        drain.is_complete and drain.launcher == (plan.machine, plan.launch_id)
-        for drain in status.drains
-    )
 
 
 def _read_boot_time() -> float:
@@ -429,12 +434,24 @@ def _wait_for_other_machines(
         supervisor.poll_nodes(POLL_SECONDS, is_terminating=True)
 
 
-def _wait_for_coordinators(poller: _StatusPoller) -> None:
-    """They would report this launch's outcome to the machine's next command, and admit its disk."""
-    poller.include_nodes, start_time = False, time.monotonic()
-    while (status := poller.status) and status.state in FINAL_STATES:
-        timeout = SERVING_TIMEOUT_SECONDS if status.has_quorum else LINGER_SECONDS
-        if time.monotonic() - start_time > timeout:
+def _wait_for_coordinators(poller: _StatusPoller, final: JobStatus, failure_timeout: float) -> None:
+    """They would report this launch's outcome to the machine's next command, and admit its disk.
+
+    A late status, a standby's reply and a missed poll do not show that the leader has exited.
+    """
+    poller.include_nodes = False
+    if poller.host:
+        poller.host.close_port()
+    start_time = outcome_time = time.monotonic()
+    while not poller.are_coordinators_gone:
+        status, now = poller.status, time.monotonic()
+        if status and status.state in FINAL_STATES:
+            outcome_time = now
+        elif status and status.has_quorum and status.generation > final.generation:
+            return  # The next launch has begun.
+        is_served = bool(status and status.has_quorum)
+        timeout = SERVING_TIMEOUT_SECONDS if is_served else LINGER_SECONDS + EXIT_TIMEOUT_SECONDS
+        if now - outcome_time > failure_timeout or now - start_time > timeout:
             return
         time.sleep(POLL_SECONDS)
 

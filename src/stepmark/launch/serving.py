@@ -7,21 +7,7 @@ from msgspec.structs import replace
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.supervisor import Supervisor
 from stepmark.protocol.config import NodeConfig
-from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
-
-
-def create_stop_command(plan: LaunchPlan) -> Command:
-    """Return the request of a launcher that got SIGTERM. It may arrive after a reboot."""
-    if plan.machine is None:
-        return Command("stop")
-    return Command("drain", machine=plan.machine, is_forced=True, launch_id=plan.launch_id)
-
-
-def may_evacuate(plan: LaunchPlan, status: JobStatus) -> bool:
-    """Whether the served job's leader, or its successor, has yet to release this launcher."""
-    if status.state in FINAL_STATES:
-        return status.has_quorum and (plan.machine, plan.launch_id) not in status.released_launchers
-    return not status.is_leader and status.state != "waiting"
+from stepmark.protocol.control import JobStatus
 
 
 def has_missed_job(plan: LaunchPlan, final: JobStatus) -> bool:

@@ -189,6 +189,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     extra_agents: tuple[str, ...] | None = None
     """The names of those that the launchers must run. None changes nothing."""
     needed_machines: tuple[str, ...] = ()
+    needed_data_machines: tuple[str, ...] = ()
+    """They got SIGTERM, and hold data that the job needs. Empty if all machines got it."""
     drains: tuple[Drain, ...] = ()
     coordinators: tuple[Address, ...] = ()
     appointed_coordinators: tuple[Address, ...] = ()

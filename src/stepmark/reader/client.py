@@ -129,6 +129,10 @@ class ControlClient:
         addresses = self._addresses.difference(excluded)
         return set(map(self._errors.get, addresses)) == {ConnectionRefusedError}
 
+    def has_silent_coordinator(self) -> bool:
+        """Whether one has neither answered nor refused its last request."""
+        return bool(self._busy) or TimeoutError in map(self._errors.get, self._addresses)
+
     def are_credentials_rejected(self) -> bool:
         """Whether every seed rejected the last request. Fewer may be hosts of another job."""
         return set(map(self._errors.get, self._seeds)) == {AuthenticationError}

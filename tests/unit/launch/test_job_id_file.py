@@ -27,6 +27,8 @@ def test_full_disk_only_delays_the_write_of_the_job_id(tmp_path, monkeypatch):
         poll_nodes=lambda *_: setattr(poller, "status", statuses.pop(0)),
         bind_nodes=bound_ids.append,
     )
-    plan = SimpleNamespace(nodes=[], job=JobConfig(), run_dir=tmp_path, machine="host0", job_id=0)
+    plan = SimpleNamespace(
+        nodes=[], job=JobConfig(), run_dir=tmp_path, machine="host0", job_id=0, launch_id=1
+    )
     _wait_for_end(plan, supervisor, poller, SilentObserver(), threading.Event())
     assert bound_ids == [7] and run_directory.read_job_id(tmp_path) == 7

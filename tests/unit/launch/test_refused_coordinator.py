@@ -26,7 +26,7 @@ def test_refusal_by_another_coordinator_is_shown_until_the_job_exists(tmp_path):
         bind_nodes=lambda _: None,
     )
     plan = SimpleNamespace(
-        nodes=[], job=JobConfig(), run_dir=tmp_path, machine="host0:7450", job_id=0
+        nodes=[], job=JobConfig(), run_dir=tmp_path, machine="host0:7450", job_id=0, launch_id=1
     )
     observer = SimpleNamespace(show_status=lambda status: messages.append(status.message))
     _wait_for_end(plan, supervisor, poller, observer, threading.Event())
@@ -47,6 +47,8 @@ def test_launch_ends_only_if_every_coordinator_rejects_the_token(monkeypatch, re
     poller = SimpleNamespace(client=client, status=client.get_status())
     statuses = [None, JobStatus(state="finished")]
     supervisor = SimpleNamespace(poll_nodes=lambda *_: setattr(poller, "status", statuses.pop(0)))
-    plan = SimpleNamespace(nodes=[], job=JobConfig(), machine="host0:7450", job_id=0)
+    plan = SimpleNamespace(
+        nodes=[], job=JobConfig(), run_dir=None, machine="host0:7450", job_id=0, launch_id=1
+    )
     with pytest.raises(UsageError) if rejecting_count == 3 else nullcontext():
         _wait_for_end(plan, supervisor, poller, SilentObserver(), threading.Event())

@@ -1,0 +1,53 @@
+"""The launcher's polls and waits while the leader answers late."""
+
+from contextlib import closing
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import pytest
+from msgspec.structs import replace
+
+from stepmark.launch import launcher
+from stepmark.protocol.config import JobConfig
+from stepmark.protocol.control import Command, JobStatus
+from tests.cluster.harness import wait_until
+
+RUNNING = JobStatus(state="running", generation=3, is_leader=True, has_quorum=True)
+STOPPED = replace(RUNNING, state="stopped", record_sequence=1)
+STANDBY = JobStatus(state="starting")
+
+
+def test_signalled_launcher_hears_the_leader_through_its_relay(monkeypatch):
+    for name in ("ControlClient", "RelayClient", "CoordinatorHost"):
+        monkeypatch.setattr(launcher, name, MagicMock())
+    client, relay = launcher.ControlClient(), launcher.RelayClient()
+    client.get_status.return_value, relay.fetch_status.return_value = STANDBY, RUNNING
+    with closing(launcher._StatusPoller(MagicMock(job=JobConfig()))) as poller:
+        poller.repeat_command(Command("drain"))
+        wait_until(lambda: client.get_status.call_count > 1, lambda: "no request was sent")
+        assert poller.status is RUNNING
+
+
+@pytest.mark.parametrize(
+    ("statuses", "expected_seconds"),
+    [
+        ([STOPPED, RUNNING, STOPPED], 3),
+        ([STOPPED, None, STANDBY, STOPPED], 4),
+        ([STOPPED, *[None] * 100], 6),
+        ([STOPPED, *[replace(RUNNING, generation=4)] * 100], 1),
+        ([STOPPED] * 100, 11),
+    ],
+    ids=["late relay", "missed polls", "silent machine", "next launch", "served"],
+)
+def test_command_exits_once_the_coordinators_have(monkeypatch, statuses, expected_seconds):
+    poller = SimpleNamespace(status=statuses[0], are_coordinators_gone=False, host=None, seconds=0)
+
+    def advance_time(_):
+        poller.seconds += 1
+        poller.are_coordinators_gone = poller.seconds == len(statuses)
+        poller.status = None if poller.are_coordinators_gone else statuses[poller.seconds]
+
+    clock = SimpleNamespace(monotonic=lambda: poller.seconds, sleep=advance_time)
+    monkeypatch.setattr(launcher, "time", clock)
+    launcher._wait_for_coordinators(poller, STOPPED, failure_timeout=5.0)
+    assert poller.seconds == expected_seconds
