@@ -188,5 +188,5 @@ class AgentNode(Node):
             result = yield from work
             self._execute_actions(finish(self.read_clock(), result))
 
-        self.transfers.cancelled.discard(task)
+        self.transfers.start_task(task)
         self.call_later(0.0, self.run_task, run())

@@ -175,6 +175,9 @@ class Checker:
             self._proposal_times.setdefault(attempt, self._loop.now)
             self._prepare_times.setdefault(attempt, self._adoption_times.get(added.generation, 0.0))
 
+    def get_proposal_time(self, key: ObjectKey) -> float:
+        return self._proposal_times[key[:2]]
+
     def observe_intact(self, disk: Disk, fragment: FragmentId) -> None:
         self._loss_times.pop((disk.state.node_id, fragment), None)
         self._removal_times.pop((disk.state.node_id, fragment), None)

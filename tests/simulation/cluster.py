@@ -20,6 +20,7 @@ from tests.simulation.checker import Checker, get_step, require
 from tests.simulation.coordinator_node import CoordinatorNode
 from tests.simulation.event_loop import Disk, EventLoop, Host
 from tests.simulation.launch_model import LaunchModel
+from tests.simulation.links import Links
 from tests.simulation.network import PORTS, Network, Node
 from tests.simulation.prestart_model import PrestartModel
 from tests.simulation.relay_node import CLOSE_SECONDS, RelayNode
@@ -51,6 +52,8 @@ class Settings:
     """The deviation of a step's log duration. With None, speeds neither differ nor are reported."""
     rank_weights: dict[int, float] = field(default_factory=dict)
     upload_seconds: float = 0.02
+    link_bytes_per_second: float | None = None
+    """With None, a transfer takes upload_seconds whatever else moves."""
     checkpoint_cost_seconds: float = 0.0
     """What workers report. It sets the automatic interval."""
     segment_bytes: int = 16
@@ -92,13 +95,14 @@ class Cluster:
         self.rng = random.Random(seed)
         self.loop = EventLoop()
         self.network = Network(self.loop, self.rng)
+        rate = settings.link_bytes_per_second
+        self.links = Links(self.loop, rate) if rate else None
         self.config = JobConfig(
             target="simulated:job",
             workers=settings.workers,
             storage_nodes=settings.storage_nodes,
             create=True,
-            failure_timeout=FAILURE_TIMEOUT,
-            **{"checkpoint_steps": 2, **settings.options},
+            **{"checkpoint_steps": 2, "failure_timeout": FAILURE_TIMEOUT, **settings.options},
         )
         keep_count = (self.config.keep_checkpoints or 2) + bool(self.config.archive_destination)
         self.checker = Checker(self.loop, settings.workers, settings.step_count, keep_count)

@@ -28,6 +28,8 @@ class Network:
         self.filters: list[MessageFilter] = []
         self.loss_probability = self.duplicate_probability = self.delay_probability = 0.0
         self.max_delay_seconds = 4.0
+        self.coordinator_delays: dict[Host, float] = {}
+        """The seconds by which each message of the host's coordinator is late."""
         self._loop = loop
         self._random = rng.random
 
@@ -37,6 +39,10 @@ class Network:
 
     def can_connect(self, first: Host, second: Host) -> bool:
         return not (self.is_blocked(first, second) or self.is_blocked(second, first))
+
+    def get_delay(self, source: Process) -> float:
+        is_coordinator = source is source.host.processes.get("coordinator")
+        return self.coordinator_delays.get(source.host, 0.0) if is_coordinator else 0.0
 
     def send(self, source: "Node", target: "Node | None", message: object) -> None:
         if target is not None and not self.is_dropped(source, target, message):
@@ -62,6 +68,7 @@ class Network:
     def deliver_message(self, source: "Node", target: "Node", message: object) -> None:
         is_delayed = self.delay_probability and self._random() < self.delay_probability
         delay = self._random() * (self.max_delay_seconds if is_delayed else 0.005)
+        delay += self.get_delay(source) if self.coordinator_delays else 0.0
         self._loop.schedule(delay, target, target.receive, source, message)
 
 

@@ -24,6 +24,7 @@ from tests.simulation.manifest_faults import ManifestFaults
 from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.notice_faults import NoticeFaults, draw_notice_settings
 from tests.simulation.packing_model import add_random_packing
+from tests.simulation.reclaim_cluster import RandomReclaim
 from tests.simulation.replacement_faults import ReplacementFaults, draw_replacement_settings
 from tests.simulation.resize_faults import ResizingOperator, draw_resize_settings
 from tests.simulation.tolerance import (
@@ -72,6 +73,8 @@ RESIZE_SEEDS = range(53_000_000, 54_000_000)
 """With these seeds, the operator also resizes the job, rolls it back and repeats stale commands."""
 ADOPTION_SEEDS = range(89_000_000, 90_000_000)
 """With these seeds, machines are also lost in the middle of uneven uploads, and of adoptions."""
+RECLAIM_SEEDS = range(101_000_000, 102_000_000)
+"""These seeds have bandwidth, and notices with deadlines in each phase of a job."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -101,6 +104,8 @@ def draw_settings(rng: random.Random) -> Settings:
 
 
 def create_faulty_cluster(seed: int) -> Cluster:
+    if seed in RECLAIM_SEEDS:
+        return RandomReclaim(seed)
     rng = random.Random(seed)
     settings = draw_settings(rng)
     if seed >= FIRST_TWO_LEVEL_SEED:

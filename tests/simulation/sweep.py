@@ -70,7 +70,7 @@ def run_sweep(seeds: range, process_count: int, planted_bug: str | None) -> int:
     event_counts, operator_counts, failure_count = Counter(), Counter(), 0
     cpu_seconds = simulated_seconds = 0.0
     with ProcessPoolExecutor(process_count) as executor:
-        for result in executor.map(partial(run_seed, planted_bug=planted_bug), seeds, chunksize=10):
+        for result in executor.map(partial(run_seed, planted_bug=planted_bug), seeds, chunksize=2):
             event_counts.update(event.name for event in result.events)
             causes = [e.fields["cause"] for e in result.events if e.name == "bare_majority"]
             operator_counts.update(causes[:1])

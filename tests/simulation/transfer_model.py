@@ -22,8 +22,15 @@ from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResu
 from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, Share, StoredObject
 from tests.simulation import sharing_model
 from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest, split_units
+from tests.simulation.links import Flow, get_transfer_bytes
 
 READ_DELAY_SECONDS = 0.001
+PROGRESS_FIELDS = {
+    "upload": "transferred_bytes",
+    "rewrite": "rewrite_progress",
+    "archive": "archive_progress",
+}
+"""Of AgentMachine, by task."""
 
 
 class TransferFailed(Exception):
@@ -44,6 +51,12 @@ class Transfers:
         self._slow_blocks: dict[bytes, bytes] = {}
         """The first block of each base that a delta may refer to, by the base's digest."""
         self._share_bases: dict[bytes, bytes] = {}
+
+    def start_task(self, task: str) -> None:
+        self.cancelled.discard(task)
+        if self._cluster.links and task in PROGRESS_FIELDS:
+            setattr(self._agent.machine, PROGRESS_FIELDS[task], 0)
+            self._agent.machine.upload_fraction *= task != "upload"
 
     def update_holders(self, holders: Iterable[Holder]) -> None:
         self._holders.update((holder.node_id, holder) for holder in holders)
@@ -90,7 +103,7 @@ class Transfers:
             buffers[action.buffer_index] = (b"partly downloaded", b"")
             buffers[action.workspace_index] = (b"parity fragments", b"")
             try:
-                data, base = yield from self.download_part(part, action.restore.contents)
+                data, base = yield from self.download_part(part, action.restore.contents, "restore")
             except ObjectLost as error:
                 return False, str(error)
             except TransferFailed as error:
@@ -103,15 +116,15 @@ class Transfers:
                 return True, None
         return False, None
 
-    def download_part(self, part, contents) -> Iterator[float]:
+    def download_part(self, part, contents, task: str = "reshard") -> Iterator[float]:
         """Return the part and its base."""
-        data = base = yield from self._download_object(part.base)
+        data = base = yield from self._download_object(task, part.base)
         if part.delta:
-            data = base[:SLOW_BLOCK_BYTES] + (yield from self._download_object(part.delta))
+            data = base[:SLOW_BLOCK_BYTES] + (yield from self._download_object(task, part.delta))
         objects = {}
         for share in chain(*contents):
             for stored in share.list_objects():
-                objects[stored.key] = yield from self._download_object(stored)
+                objects[stored.key] = yield from self._download_object(task, stored)
             self._share_bases[share.base.digest] = objects[share.base.key]
         return sharing_model.assemble_part(data, part, contents, objects), base
 
@@ -122,16 +135,16 @@ class Transfers:
         if disk and disk.is_full:
             return RewriteResult(rewrite.key, None, "No space left on device")
         try:
-            data = yield from self.download_sources(rewrite)
+            data = yield from self.download_sources(rewrite, "rewrite")
             stored = yield from self._store_object("rewrite", data, rewrite.key, action.placement)
         except TransferFailed as error:
             return RewriteResult(rewrite.key, None, str(error))
         return RewriteResult(rewrite.key, stored)
 
-    def download_sources(self, work) -> Iterator[float]:
+    def download_sources(self, work, task: str = "archive") -> Iterator[float]:
         data = b""
         for source, size in zip(work.sources, work.sizes, strict=True):
-            data += (yield from self._download_object(source))[:size]
+            data += (yield from self._download_object(task, source))[:size]
         return data
 
     def _load_snapshot(self, action: StartUnitListing | StartUpload) -> Iterator[float]:
@@ -256,6 +269,10 @@ class Transfers:
                 errors[fragment.number] = refusal.reason
             else:
                 admitted.append((fragment, holder, node))
+        if self._cluster.links:
+            size = get_transfer_bytes(streams[0][0].key, len(data)) / streams[0][0].data_count
+            flows = [(self._agent.host, node.host, size) for _, _, node in admitted]
+            yield from self._move_bytes(task, flows)
         yield self.upload_seconds * (0.5 + self._cluster.rng.random())
         for fragment, holder, node in admitted:
             is_connected = self._connect_holder(holder) is node
@@ -267,7 +284,37 @@ class Transfers:
             yield self._cluster.config.failure_timeout * self._cluster.rng.random()
         return list(errors)
 
-    def _download_object(self, stored: StoredObject) -> Iterator[float]:
+    def _move_bytes(self, task: str, flows: list[Flow]) -> Iterator[float]:
+        """Wait for the links, and report the progress as the agent's node does."""
+        machine, previous_fraction = self._agent.machine, 0.0
+        total_bytes, field = sum(size for _, _, size in flows), PROGRESS_FIELDS.get(task)
+
+        def get_limit() -> float | None:
+            permit = machine.directive.permit
+            is_held = task == "upload" and permit and permit.hold
+            is_paced = task in ("upload", "rewrite") and not machine.directive.has_deadline
+            return (
+                self._cluster.config.upload_bytes_per_second if is_paced and not is_held else None
+            )
+
+        for delay, fraction in self._cluster.links.run_transfer(task, flows, get_limit):
+            yield delay
+            if task in self.cancelled:
+                raise TransferFailed("cancelled")
+            if field:
+                moved_bytes = round((fraction - previous_fraction) * total_bytes)
+                setattr(machine, field, getattr(machine, field) + moved_bytes)
+            if task == "upload":
+                machine.upload_fraction = max(machine.upload_fraction, fraction)
+            previous_fraction = fraction
+
+    def _download_object(self, task: str, stored: StoredObject) -> Iterator[float]:
+        if self._cluster.links:
+            nodes = [self._connect_holder(self._holders[node_id]) for node_id in stored.holders]
+            size = get_transfer_bytes(stored.key, stored.size) / stored.data_count
+            flows = [(node.host, self._agent.host, size) for node in nodes if node]
+            if len(flows) >= stored.data_count:
+                yield from self._move_bytes(task, flows[: stored.data_count])
         yield self._draw_seconds(0.02)
         directive, replies = self._agent.machine.directive, []
         for fragment, node_id in stored.list_fragments():
