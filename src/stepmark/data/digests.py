@@ -25,6 +25,7 @@ import xxhash
 from stepmark.data.batch import Batch
 from stepmark.data.omitted_attributes import list_omitted_attributes
 from stepmark.encoding import LONG_DOUBLE_CHARACTERS, encode_text, is_library_instance, view_bytes
+from stepmark.plain_tensors import unwrap_tensor
 from stepmark.state.variables.digest import Digester
 
 logger = logging.getLogger(__name__)
@@ -168,7 +169,7 @@ def _describe_tensor(tensor: Any) -> object:
         return tuple(tensor.shape), coalesced.indices(), coalesced.values()
     if tensor.is_quantized:
         return tensor.dequantize()
-    dtype = tensor.dtype
+    tensor, dtype = unwrap_tensor(tensor), tensor.dtype
     if dtype.is_floating_point and dtype.itemsize <= 2:  # NumPy lacks bfloat16 and float8.
         tensor = tensor.detach().view(torch.int16 if dtype.itemsize == 2 else torch.int8)
     # Tensor.numpy() would mark the storage as not resizable.

@@ -17,6 +17,7 @@ from stepmark.encoding import (
     is_library_instance,
 )
 from stepmark.errors import UsageError
+from stepmark.plain_tensors import unwrap_tensor
 
 Array = NDArray[Any]
 BFLOAT16 = "bfloat16"
@@ -72,7 +73,7 @@ def view_tensor(torch: Any, tensor: Any) -> tuple[ArrayType, Array]:
             f"only dense CPU tensors can be exchanged, got device {tensor.device}, "
             f"layout {tensor.layout} and is_nested={tensor.is_nested}"
         )
-    tensor = tensor.detach().resolve_conj().resolve_neg()
+    tensor = unwrap_tensor(tensor).detach().resolve_conj().resolve_neg()
     is_bfloat16 = tensor.dtype == torch.bfloat16
     try:
         array = view_tensor_memory(tensor.view(torch.int16) if is_bfloat16 else tensor)
@@ -83,6 +84,8 @@ def view_tensor(torch: Any, tensor: Any) -> tuple[ArrayType, Array]:
 
 def view_tensor_memory(tensor: Any) -> Array:
     """`tensor.numpy()` would mark the storage of the job's tensor as not resizable for good."""
+    if tensor.numel() and not (tensor.data_ptr() and tensor.untyped_storage().nbytes()):
+        raise UsageError(f"cannot exchange a tensor of shape {tuple(tensor.shape)} without storage")
     array: Array = sys.modules["torch"].from_dlpack(tensor).numpy()
     return array
 

@@ -24,7 +24,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from stepmark.transport.noise import SessionCiphers
 
-MAGIC = b"STEPMRK\x08"  # The last byte is the protocol version.
+MAGIC = b"STEPMRK\x09"  # The last byte is the protocol version.
 NOISE_MODE, TLS_MODE, PLAIN_MODE = b"N", b"T", b"P"
 NONCE_BYTES = 16
 PROOF_BYTES = 32

@@ -272,3 +272,9 @@ def test_arrow_digest_ignores_chunks_and_offsets(rows, split_index):
 
 if __name__ == "__main__":
     print(*(compute_digest(create(1)) for create in FACTORIES.values()))
+
+
+def test_digest_of_a_tensor_without_memory_depends_on_the_tensor_that_it_wraps():
+    functional = pytest.importorskip("torch.distributed._functional_collectives")
+    wrapped = functional.AsyncCollectiveTensor(torch.arange(64.0))
+    assert compute_batch_digest(wrapped) == compute_batch_digest(torch.arange(64.0))

@@ -86,9 +86,11 @@ def process_group():
         future.set_result(result)
         return torch._C._distributed_c10d._create_work_from_future(future)
 
-    thread = SimpleNamespace(submit=submit)
+    thread = SimpleNamespace(submit=submit, release=lambda: None)
     dist.Backend.register_backend(
-        "local", lambda *_: module.FencedProcessGroup(3, lambda: 0, lambda: thread), devices=["cpu"]
+        "local",
+        lambda *_: module.FencedProcessGroup(range(3), lambda: 0, lambda *_: thread),
+        devices=["cpu"],
     )
     dist.init_process_group("local", store=dist.HashStore(), rank=0, world_size=3)
     yield

@@ -1,5 +1,6 @@
 """Runs a process group's collectives in order, beside the backward pass."""
 
+import contextlib
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -47,9 +48,9 @@ class CollectiveThread:
     """
 
     def __init__(
-        self, session: Session, name: str, members: Sequence[int], *, is_channel: bool = False
+        self, session: Session, name: str, members: Sequence[int], is_channel: bool
     ) -> None:
-        self._session, self._name, self._members = session, name, members
+        self._session, self._members = session, members
         rank = members.index(session.assignment.rank)
         self._channel_peer = members[1 - rank] if is_channel else NOT_WAITING
         self.group = ShareGroup(
@@ -68,15 +69,6 @@ class CollectiveThread:
         self._last_task: Future[None] | None = None
         self._lock = threading.Lock()
         session.cleanup.callback(self.close)
-
-    def create_thread(
-        self, name: str, ranks: list[int], *, is_channel: bool = False
-    ) -> "CollectiveThread":
-        """Return the thread of a group that consists of these `ranks` of this one."""
-        members = [self._members[rank] for rank in ranks]
-        return CollectiveThread(
-            self._session, f"{self._name}/{name}", members, is_channel=is_channel
-        )
 
     def submit(
         self,
@@ -120,6 +112,12 @@ class CollectiveThread:
         else:
             self._last_task = self._executor.submit(run_collective)
         return work
+
+    def release(self) -> None:
+        """Close the connections and end the thread after the queued collectives. Do not wait."""
+        with contextlib.suppress(RuntimeError):  # The session has closed it.
+            self._executor.submit(self.group.close)
+        self._executor.shutdown(wait=False)
 
     def close(self) -> None:
         """Once this returns, no collective writes to a tensor."""

@@ -95,9 +95,11 @@ class TensorCollectives:
 
     def all_gather(self, outputs: Sequence[torch.Tensor], tensor: torch.Tensor) -> None:
         self._check_count(outputs)
-        if len({output.data_ptr() for output in outputs}) < len(outputs) and tensor.numel():
+        addresses = [output.data_ptr() for output in outputs if output.numel()]
+        if len(set(addresses)) < len(addresses):
             # A received share would overwrite the one that is being sent. Gloo keeps the last.
-            values = self._gather_values(view_transferable_tensor(tensor))
+            values = [torch.empty_like(output) for output in outputs]
+            self.all_gather(values, tensor)
             for output, value in zip(outputs, values, strict=True):
                 write_tensor(output, value)
             return

@@ -17,12 +17,12 @@ class PeerChannel:
     """A group of two, whose rank 0 sends. Receives complete in the order of their calls."""
 
     def __init__(self, thread: CollectiveThread) -> None:
-        self._submit = thread.submit
+        self.thread = thread
         self._received: dict[int, deque[torch.Tensor]] = defaultdict(deque)
 
     def send(self, tensor: torch.Tensor, tag: int) -> dist.Work:
         message = tag, view_transferable_tensor(tensor)
-        return self._submit(lambda group: group.broadcast_value(message), [tensor], [tensor])
+        return self.thread.submit(lambda group: group.broadcast_value(message), [tensor], [tensor])
 
     def receive(self, tensor: torch.Tensor, tag: int) -> dist.Work:
         def receive_message(group: TensorCollectives) -> None:
@@ -33,4 +33,4 @@ class PeerChannel:
             if not self._received[tag]:
                 del self._received[tag]
 
-        return self._submit(receive_message, [], [tensor])
+        return self.thread.submit(receive_message, [], [tensor])

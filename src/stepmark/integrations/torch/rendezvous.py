@@ -1,7 +1,7 @@
 """Creates the default process group of a worker process."""
 
 import sys
-from typing import Any
+from collections.abc import Sequence
 
 import torch.distributed as dist
 from torch._C._distributed_c10d import HashStore, _set_global_rank
@@ -9,7 +9,7 @@ from torch.nn.modules.module import register_module_module_registration_hook
 
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.collective_thread import CollectiveThread
-from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup, call_once
+from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
 from stepmark.state.torch.attributes import register_wrapper
 from stepmark.worker.rank_variables import set_rank
 from stepmark.worker.worker import Worker, get_startup
@@ -38,10 +38,11 @@ def init_process_group(worker: Worker) -> None:
         """PyTorch reads it during the initialization, but keeps it only for its messages."""
         return (known_rank or 0) if is_initializing else worker.rank
 
-    def create_group(options: Any, _backend_options: object) -> FencedProcessGroup:
-        name, members = f"torch/{options.group_id}", range(worker.world_size)
-        get_thread = call_once(lambda: CollectiveThread(startup.get_session(), name, members))
-        return FencedProcessGroup(worker.world_size, get_rank, get_thread)
+    def create_thread(name: str, members: Sequence[int], is_channel: bool) -> CollectiveThread:
+        return CollectiveThread(startup.get_session(), name, members, is_channel)
+
+    def create_group(_options: object, _backend_options: object) -> FencedProcessGroup:
+        return FencedProcessGroup(range(worker.world_size), get_rank, create_thread)
 
     register_module_module_registration_hook(register_wrapper)
     dist.Backend.register_backend(BACKEND_NAME, create_group, extended_api=True, devices=["cpu"])
