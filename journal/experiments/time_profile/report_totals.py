@@ -9,10 +9,10 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
-from report_time import Run
-
 from stepmark.bench.model import compute_expected_output
 from stepmark.bench.spec import JobSpec
+
+from report_time import Run
 
 EXCHANGE_SECONDS, START_SECONDS, UPLOAD_SECONDS = 0.03, 4, 3
 """Of the limit. The first and the last were measured on bare sockets."""
