@@ -66,6 +66,7 @@ class Settings:
     """False models a state whose blocks all change between checkpoints."""
     options: dict[str, object] = field(default_factory=dict)
     """Fields of JobConfig."""
+    config_type: type[JobConfig] = JobConfig
 
 
 class StepError(NamedTuple):
@@ -97,7 +98,7 @@ class Cluster:
         self.network = Network(self.loop, self.rng)
         rate = settings.link_bytes_per_second
         self.links = Links(self.loop, rate) if rate else None
-        self.config = JobConfig(
+        self.config = settings.config_type(
             target="simulated:job",
             workers=settings.workers,
             storage_nodes=settings.storage_nodes,

@@ -6,7 +6,6 @@ from stepmark.coordinator.connections import MachineConnections
 from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import CoordinatorList, CoordinatorReport, JobStatus
 from stepmark.protocol.relay import Delivery, MachineReport
 from tests.simulation.gating_model import RandomUploadModes
@@ -18,7 +17,7 @@ class CoordinatorNode(Node):
         super().__init__(cluster, host, "coordinator")
         config = cluster.config
         if not host.has_target:
-            config = JobConfig(failure_timeout=config.failure_timeout)
+            config = type(config)(failure_timeout=config.failure_timeout)
         join = host.join_addresses or host.seed_addresses
         priority = join.index(self.info.address) if self.info.address in join else None
         rng = random.Random(self.info.process_id)

@@ -9,7 +9,7 @@ from dataclasses import replace
 from stepmark.protocol.packing import MemoryReport, format_extra_agent_name
 from tests.simulation.agent_node import AgentNode
 from tests.simulation.checker import require
-from tests.simulation.cluster import Cluster
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster
 from tests.simulation.event_loop import Host
 
 RANK_BYTES = 10**9
@@ -37,7 +37,8 @@ class PackingModel:
 
     def _poll_status(self) -> None:
         cluster = self._cluster
-        cluster.loop.schedule(POLL_SECONDS, None, self._poll_status)
+        scale = cluster.config.failure_timeout / FAILURE_TIMEOUT
+        cluster.loop.schedule(POLL_SECONDS * scale, None, self._poll_status)
         leader = cluster.find_leader()
         status = leader.get_status() if leader and leader.is_running else None
         for host in dict.fromkeys([*cluster.list_hosts("agent"), *self.extra_hosts]):

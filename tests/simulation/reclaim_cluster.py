@@ -2,6 +2,7 @@
 
 import random
 
+from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import Command, JobStatus
 from stepmark.quorum.record import ControlRecord
 from tests.simulation.cluster import Settings
@@ -19,6 +20,14 @@ MACHINE_ROLES = ("storage", "agent")
 UNLIMITED_NOTICE_SECONDS = 3000.0
 """Every command exits by itself within this time."""
 TIMEOUT_SECONDS = 1500.0
+
+
+class LargeJobConfig(JobConfig, frozen=True):
+    """It has the heartbeats of a job with 500 ranks, and so a quarter of the events."""
+
+    @property
+    def heartbeat_seconds(self) -> float:
+        return self.retry_seconds
 
 
 def create_settings(machine_count: int, workers: int, part_seconds: float, **fields) -> Settings:
@@ -104,6 +113,7 @@ class RandomReclaim(ReclaimCluster):
             setup_seconds=rng.choice((20.0, 90.0)) if has_setup else 0.0,
             has_common_content=rng.random() < 0.2,
             options=options,
+            config_type=JobConfig if seed % 10 == 0 else LargeJobConfig,
         )
         super().__init__(settings, seed)
         if self.phase not in ("wait", "resize") and rng.random() < 0.6:
