@@ -124,6 +124,8 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [exported-weights.md](exported-weights.md) | Files for `from_pretrained`, and PEFT adapters |
 | [framework-loops.md](framework-loops.md) | `begin_step` and `end_step`, and the adapter for Hugging Face's `Trainer` |
 | [lightning.md](lightning.md) | The adapter for PyTorch Lightning, and its step time |
+| [end-hooks.md](end-hooks.md) | The weights and metrics of the hooks after a framework's last step |
+| [loader-variable-values.md](loader-variable-values.md) | A dataset's attributes that steps change |
 
 ## Commands and monitoring
 

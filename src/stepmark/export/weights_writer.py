@@ -12,6 +12,7 @@ from stepmark.parts.layout import split_part
 from stepmark.reader.modules import ModuleWeights, UnwrappingBuilder
 from stepmark.reader.shards import merge_shards
 from stepmark.state import encode_safetensors, read_state
+from stepmark.state.snapshot.final_weights import get_final_weights
 from stepmark.state.snapshot.paths import join_path
 from stepmark.state.torch import pretrained
 
@@ -22,11 +23,24 @@ def export_weights(
     """Export the module at key path `key`. Its unsharded tensors are those of `rank`."""
 
     def read_module(rank: int) -> ModuleWeights:
-        state = read_state(split_part(reader.read_part(rank))[0], UnwrappingBuilder)
+        snapshot = split_part(reader.read_part(rank))[0]
+        final = get_final_weights(snapshot)
+        state: Any = read_state(final, UnwrappingBuilder) if final else {}
+        if type(reason := state.get(key)) is str:
+            raise UsageError(
+                f"cannot export {key!r} as the framework's end hooks have left it: {reason}. "
+                "stepmark.load_state returns the weights from before them"
+            )
+        state = state if key in state else read_state(snapshot, UnwrappingBuilder)
         if key not in (modules := _find_modules("", state)):
             raise UsageError(
                 f"the state of rank {rank} has no module at key path {key!r}; "
                 f"its modules are at {list(modules)}"
+            )
+        if not modules[key]:
+            raise UsageError(
+                f"the module at key path {key!r} has no weights at step {reader.checkpoint.step}; "
+                f"the modules with weights are at {[path for path in modules if modules[path]]}"
             )
         return modules[key]
 

@@ -1,7 +1,9 @@
 """Copies a rank's state into the snapshot buffers, and back."""
 
 import time
+from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -12,6 +14,8 @@ from stepmark.parts.shared_buffer import list_used_buffers, prefault_in_backgrou
 from stepmark.protocol.agent import Snapshot
 from stepmark.state.loop_state import LoopState
 from stepmark.state.resharding.request import ResizeContext
+from stepmark.state.snapshot.capture import Capture
+from stepmark.state.snapshot.final_weights import FinalSnapshot
 from stepmark.worker.archive_trust import check_archive_trust, check_structure_trust
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.machine import TakeSnapshot
@@ -35,6 +39,7 @@ class Snapshots:
             session.config.copy_threads, session.config.job.background_copy
         )
         self._abort_count, self._part_size = session.machine.abort_count, 0
+        self.final_snapshot: FinalSnapshot | None = None
         session.cleanup.callback(self.copier.close)
 
     def restore_checkpoint(self, rules: ReshardingRules) -> object:
@@ -99,18 +104,27 @@ class Snapshots:
         self._session.finiteness.restore_state(saved_cursor.get(NON_FINITE_KEY, ()))
         return saved_cursor["cursor"]
 
-    def take_snapshot(self, action: TakeSnapshot, cursor: object) -> None:
-        start_time = time.perf_counter()
-        self.end_step()  # An abort may have become known at this boundary.
-        session, machine = self._session, self._session.machine
-        shared_buffer = session.buffers[session.link.directive.free_buffer_index]
-        session.check_fence()  # The index must be of this generation.
+    def freeze_state(self, cursor: object, get_modules: Callable[[], dict[str, Any]]) -> None:
+        """Set `final_snapshot`, which `take_snapshot` then writes in place of the live state."""
+        thread_count = self._session.config.copy_threads
+        self.final_snapshot = FinalSnapshot(self._capture_state(cursor), get_modules, thread_count)
+
+    def _capture_state(self, cursor: object) -> Capture:
+        session = self._session
         check_accelerate_size(session.assignment.world_size)
         cursor = {IMPORTS_KEY: session.program.capture_record(), "cursor": cursor}
         cursor |= self._phases.encode_records()
         if lasting_values := session.finiteness.save_state():
             cursor[NON_FINITE_KEY] = lasting_values
-        capture, output = self._state.capture_snapshot(cursor), machine.output
+        return self._state.capture_snapshot(cursor)
+
+    def take_snapshot(self, action: TakeSnapshot, get_cursor: Callable[[], object]) -> None:
+        start_time = time.perf_counter()
+        self.end_step()  # An abort may have become known at this boundary.
+        session, machine = self._session, self._session.machine
+        shared_buffer = session.buffers[session.link.directive.free_buffer_index]
+        session.check_fence()  # The index must be of this generation.
+        capture, output = self.final_snapshot or self._capture_state(get_cursor()), machine.output
         state_size = capture.size_bytes
         tail_size = 0 if output.is_full_segment() else len(output.data)
         self._part_size = part_size = state_size + tail_size + FOOTER_BYTES
@@ -121,7 +135,10 @@ class Snapshots:
         buffer = shared_buffer.get_view(max(part_size, output_end))
         # A write during a background copy would abort a milestone, and again in each repetition.
         is_direct = action.held or session.config.job.is_milestone(action.step)
-        self.copier.write_snapshot(capture, buffer, is_direct, shared_buffer.prefaulted_size)
+        if isinstance(capture, FinalSnapshot):
+            capture.write_into(buffer, session.config.copy_threads)
+        else:
+            self.copier.write_snapshot(capture, buffer, is_direct, shared_buffer.prefaulted_size)
         buffer[output_start:output_end] = output.data
         rank, output_size = session.assignment.rank, action.output_size
         buffer[part_size - FOOTER_BYTES : part_size] = encode_footer(

@@ -106,6 +106,11 @@ class StepLoop(Generic[BatchT]):
         end_step = self._phases.get_end_step() if self._is_skipped else self._session.step
         return end_step - self._first_step
 
+    @property
+    def is_frozen(self) -> bool:
+        """Whether the final checkpoint has its state, but still takes metrics."""
+        return self._snapshots.final_snapshot is not None
+
     def is_at_end(self) -> bool:
         return self._is_skipped or self._session.machine.is_at_end()
 
@@ -126,7 +131,7 @@ class StepLoop(Generic[BatchT]):
             raise
         machine.begin_step()
         session.timer.end_input()
-        self._update_step_count()
+        self.update_step_count()
         session.check_fence()
         self._replay.begin_step(batch)
         session.finiteness.begin_step(session.step, batch)
@@ -162,15 +167,19 @@ class StepLoop(Generic[BatchT]):
             self._execute_actions(machine.decide_checkpoint())
         self._start_time, self._overlaps_checkpoint = end_time, machine.is_uploading()
 
+    def freeze_state(self, get_modules: Callable[[], dict[str, Any]]) -> None:
+        """Fix the final checkpoint's state, so that a framework's end hooks may precede `close`.
+
+        If they change the weights of `get_modules()`, those are saved too, for an export.
+        """
+        self._check_at_end("freeze_state")
+        if self._session.machine.committed_step != self._session.step:
+            self._snapshots.freeze_state(self._source.get_cursor(), get_modules)
+        self._session.set_activity("starting")  # The hooks have the timeout of a set-up.
+
     def close(self) -> None:
         """Call it after the last step. In the last phase, it waits for the final checkpoint."""
-        self._check_between_steps("close")
-        self._start_stepping()
-        if not self.is_at_end():
-            raise UsageError(
-                f"the loop was closed at step {self.step}, before its end; to stop early, call "
-                "worker.finish() on every rank"
-            )
+        self._check_at_end("close")
         session, machine = self._session, self._session.machine
         if not self.is_last_phase:
             session.set_activity("starting")  # The code before the next loop is set-up.
@@ -183,7 +192,10 @@ class StepLoop(Generic[BatchT]):
                 "batch, or make the previous phase the last"
             )
         else:
+            if final_snapshot := self._snapshots.final_snapshot:
+                final_snapshot.add_changed_weights()
             self._execute_actions(machine.commit_final_checkpoint())
+            self._snapshots.final_snapshot = None
             record_loop_boundary()
             session.set_activity("finishing")
         self._source.close()
@@ -214,6 +226,15 @@ class StepLoop(Generic[BatchT]):
     def _check_between_steps(self, method: str) -> None:
         if self.in_step:
             raise UsageError(f"{method}() was called before end_step() of step {self.step}")
+
+    def _check_at_end(self, method: str) -> None:
+        self._check_between_steps(method)
+        self._start_stepping()
+        if not self.is_at_end():
+            raise UsageError(
+                f"the loop was closed at step {self.step}, before its end; to stop early, call "
+                "worker.finish() on every rank"
+            )
 
     def _start_stepping(self) -> None:
         if self._has_started:
@@ -246,7 +267,7 @@ class StepLoop(Generic[BatchT]):
                 case RunBarrier():
                     session.run_barrier(action.control)
                 case TakeSnapshot():
-                    self._snapshots.take_snapshot(action, self._source.get_cursor())
+                    self._snapshots.take_snapshot(action, self._source.get_cursor)
                 case WaitForDirective(timeout=None):
                     self._replay.complete_reference(self._snapshots.copier)
                     session.set_activity(action.activity)
@@ -328,7 +349,7 @@ class StepLoop(Generic[BatchT]):
             fingerprint = fingerprint | {"sampler_version": str(context.sampler_version)}
         if not (self.is_last_phase or self._phases.finished):
             fingerprint = fingerprint | {PHASES_SETTING: "several"}
-        self._update_step_count()
+        self.update_step_count()
         settings = {"step count": str(self._source.get_step_count())}
         if self._phases.finished:
             settings["last_phase"] = str(self.is_last_phase)
@@ -346,12 +367,13 @@ class StepLoop(Generic[BatchT]):
         # The code after the loop may read the objects that the source's resume reproduces.
         if may_continue or not self.is_at_end() or hasattr(source, "list_verified_objects"):
             source.start(self.step, cursor)
-            self._update_step_count()
+            self.update_step_count()
         self._restore_source_generators: Callable[[], None] | None = None
         if has_run and hasattr(source, "save_generators"):
             self._restore_source_generators = source.save_generators()
 
-    def _update_step_count(self) -> None:
+    def update_step_count(self) -> None:
+        """An adapter calls it before `end_step` if the step may have changed its source's count."""
         step_count = self._first_step + self._source.get_step_count()
         self._session.machine.step_count = min(step_count, UNKNOWN_STEP_COUNT)
 

@@ -8,6 +8,7 @@ class LocalLoop:
 
     def __init__(self, worker, state, source, options, framework_objects):
         self.step, self._state, self._source = 0, state, source
+        self.in_step = self.is_frozen = False
         source.open(InputContext(0, 1, None, lambda value: [value], lambda *_: None))
         source.start(0, None)
 
@@ -15,10 +16,17 @@ class LocalLoop:
         return self.step >= self._source.get_step_count()
 
     def begin_step(self):
+        self.in_step = True
         return self._source.fetch_batch()
 
+    def update_step_count(self):
+        pass
+
+    def freeze_state(self, get_modules):
+        pass
+
     def end_step(self):
-        self.step += 1
+        self.step, self.in_step = self.step + 1, False
         for value in self._state.values():
             getattr(value, "state_dict", dict)()
 

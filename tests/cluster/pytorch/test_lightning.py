@@ -7,6 +7,7 @@ import runpy
 import subprocess
 import sys
 from importlib.util import find_spec
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -102,9 +103,9 @@ def fit_model(monkeypatch, tmp_path):
 
     monkeypatch.setattr(steps, "open_loop", LocalLoop)
     worker = Mock(Worker, world_size=1, rank=0, unverified=lambda: lambda function: function)
-    worker._session.link.directive.job_id = 1
 
-    def fit(model=None, loader=None, ckpt_path=None, **arguments):
+    def fit(model=None, loader=None, ckpt_path=None, job_id=1, **arguments):
+        worker._session.link.directive.job_id = job_id
         defaults = {"max_epochs": 2, "logger": False, "enable_progress_bar": False}
         trainer = Trainer(worker, default_root_dir=tmp_path, **defaults | arguments)
         loader = cases.DataLoader(cases.RECORDS) if loader is None else loader
@@ -128,6 +129,25 @@ def test_restart_from_step_0_replaces_its_own_files_and_no_others(fit_model, tmp
     assert (directory / "epoch=0-step=4.ckpt").exists()
     fit_model()
     assert sorted(os.listdir(directory)) == ["epoch=1-step=8-v1.ckpt", "epoch=1-step=8.ckpt"]
+
+
+def test_interrupted_job_leaves_the_files_of_another_job_unchanged(fit_model, tmp_path):
+    from tests.cluster.pytorch.lightning_refusals import Model
+
+    def fail_in_second_epoch(trainer):
+        if trainer.current_epoch:
+            raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        fit_model(Model(fail_in_second_epoch))
+    other_path = Path(fit_model(job_id=2).checkpoint_callback.best_model_path)
+    content = other_path.read_bytes()
+    assert (tmp_path / "checkpoints/epoch=0-step=4.ckpt").exists()
+    trainer = fit_model()
+    assert other_path.read_bytes() == content
+    assert trainer.checkpoint_callback.best_model_path == str(other_path)[:-5] + "-v1.ckpt"
+    assert len(os.listdir(tmp_path / "checkpoints")) == 2
+    assert trainer.log_dir == str(tmp_path)
 
 
 def test_job_that_could_not_resume_is_refused_by_name(fit_model):

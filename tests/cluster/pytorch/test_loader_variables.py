@@ -248,7 +248,23 @@ LOOP_CHANGES = {
 }
 
 
-@pytest.mark.parametrize("name", LOOP_CHANGES)
+SAVED_NAMES = ("dataset.labels", "dataset.rows", "dataset.is_hard")
+
+
+@pytest.mark.parametrize("name", SAVED_NAMES)
+def test_change_by_the_loop_is_restored_before_any_batch_shows_it(name):
+    run, expected, sampler = create_changeable_run()
+    run.read_until(17, lambda step: step == 16 and LOOP_CHANGES[name](expected, sampler))
+    resumed, dataset, _ = create_changeable_run(17, run.snapshot)
+    resumed.source.close()
+    assert torch.equal(dataset.labels, expected.labels)
+    assert (dataset.rows, vars(dataset).get("is_hard")) == (
+        expected.rows,
+        vars(expected).get("is_hard"),
+    )
+
+
+@pytest.mark.parametrize("name", [name for name in LOOP_CHANGES if name not in SAVED_NAMES])
 def test_change_by_the_loop_is_refused_by_name_before_any_batch_shows_it(name):
     run, *objects = create_changeable_run()
     run.read_until(17, lambda step: step == 16 and LOOP_CHANGES[name](*objects))
@@ -258,7 +274,8 @@ def test_change_by_the_loop_is_refused_by_name_before_any_batch_shows_it(name):
 
 def test_refused_checkpoint_resumes_once_its_variable_is_declared():
     dataset = kinds.Resumable()
-    (run := Run({"dataset": dataset})).read_until(17, lambda step: setattr(dataset, "note", step))
+    run = Run({"dataset": dataset})
+    run.read_until(17, lambda step: setattr(dataset, "note", b"%d" % step))
     with pytest.raises(MismatchError, match=r"process_local=\['dataset.note'\]"):
         Run({"dataset": kinds.Resumable()}, 17, run.snapshot)
     resumed = Run({"dataset": kinds.Resumable()}, 17, run.snapshot, process_local=["dataset.note"])

@@ -1,11 +1,14 @@
 """Lets a ModelCheckpoint choose the same file name when its step runs again."""
 
-import json
 import os
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
+import xxhash
 from lightning.pytorch.callbacks import ModelCheckpoint
+
+from stepmark.worker.worker import Worker, get_session
 
 
 def list_checkpoint_callbacks(trainer: Any) -> list[Any]:
@@ -20,31 +23,24 @@ def set_default_directories(trainer: Any) -> None:
 
 
 class CheckpointFiles:
-    """The files that preceded the job, and those of its applied steps.
+    """The files of the job's applied steps, and its claims on file names.
 
-    ModelCheckpoint appends a version to the name of any file that exists. With this list in place
-    of the disk, a repeated step replaces its own file, and never one of another run.
+    ModelCheckpoint appends a version to the name of any file that exists. A repeated step must
+    replace its own file instead, and never one of another run. So the job claims each name, before
+    its first write and until the job ends, by the exclusive creation of a file with the job's id.
     """
 
-    def __init__(self, trainer: Any) -> None:
-        self._trainer, self._callbacks = trainer, list_checkpoint_callbacks(trainer)
+    def __init__(self, worker: Worker, trainer: Any) -> None:
+        self._trainer = trainer
+        self._owner_id = b"%x" % get_session(worker).link.directive.job_id
+        # When a step runs again, other jobs may have written files since its first time.
+        self._broadcast = worker.unverified()(trainer.strategy.broadcast)
+        self._callbacks = list_checkpoint_callbacks(trainer)
         for callback in self._callbacks:
-            callback.file_exists = self._reserve_path
+            callback.file_exists = partial(self._reserve_path, callback)
         self._paths: dict[str, None] = {}
         self._remove_file = trainer.strategy.remove_checkpoint
         trainer.strategy.remove_checkpoint = self._remove_checkpoint
-
-    def add_earlier_paths(self, job_id: int) -> None:
-        """A collective. Call it in step 0: the initial state must be the same in every process."""
-        if self._callbacks:
-            paths = self._list_earlier_paths(job_id) if self._trainer.is_global_zero else None
-            self._paths.update(dict.fromkeys(self._trainer.strategy.broadcast(paths)))
-
-    def remove_listing(self, job_id: int) -> None:
-        """Call it once the final checkpoint has committed."""
-        if self._callbacks and self._trainer.is_global_zero:
-            with suppress(FileNotFoundError):
-                self._callbacks[0]._fs.rm_file(self._get_listing_path(job_id))
 
     def state_dict(self) -> dict[str, Any]:
         return {"paths": list(self._paths)}
@@ -52,30 +48,45 @@ class CheckpointFiles:
     def load_state_dict(self, saved: dict[str, Any]) -> None:
         self._paths = dict.fromkeys(saved["paths"])
 
-    def _get_listing_path(self, job_id: int) -> str:
-        return f"{self._callbacks[0].dirpath}/.stepmark-{job_id:x}.json"
+    def _reserve_path(self, callback: Any, path: str, _trainer: object) -> bool:
+        """A collective. Return whether `path` is taken. The caller writes the first that is not."""
+        if (name := callback._fs._strip_protocol(path)) in self._paths:
+            return True
+        is_claimed = self._trainer.is_global_zero and self._claim_path(callback, name)
+        if is_claimed := self._broadcast(is_claimed):
+            self._paths[name] = None
+        return not is_claimed
 
-    def _list_earlier_paths(self, job_id: int) -> list[str]:
-        """A failure before the first commit repeats step 0, which finds the job's own files."""
-        first, listing_path = self._callbacks[0], self._get_listing_path(job_id)
-        with suppress(FileNotFoundError, ValueError):  # No step has followed a torn write.
-            return list(json.loads(first._fs.cat_file(listing_path)))
-        paths = [path for each in self._callbacks for path in each._fs.find(each.dirpath)]
-        first._fs.makedirs(first.dirpath, exist_ok=True)
-        first._fs.pipe_file(listing_path, json.dumps(paths).encode())
-        return paths
+    def release_claims(self) -> None:
+        """Call it once the final checkpoint has committed."""
+        for callback in self._callbacks if self._trainer.is_global_zero else ():
+            for path in callback._fs.find(directory := _get_claim_directory(callback)):
+                with suppress(FileNotFoundError):
+                    if callback._fs.cat_file(path) == self._owner_id:
+                        callback._fs.rm_file(path)
+            with suppress(OSError):  # Another job has claims.
+                callback._fs.rmdir(directory)
 
-    def _list_names(self, path: str) -> list[str]:
-        return [callback._fs._strip_protocol(path) for callback in self._callbacks]
-
-    def _reserve_path(self, path: str, _trainer: object) -> bool:
-        """Return whether it was taken. The caller writes the first path that was not."""
-        names = self._list_names(path)
-        is_taken = any(name in self._paths for name in names)
-        self._paths.update(dict.fromkeys(names))
-        return is_taken
+    def _claim_path(self, callback: Any, name: str) -> bool:
+        filesystem, directory = callback._fs, _get_claim_directory(callback)
+        relative_name = name.removeprefix(filesystem._strip_protocol(callback.dirpath))
+        claim_path = f"{directory}/{xxhash.xxh3_128_hexdigest(os.fsencode(relative_name))}"
+        while not filesystem.exists(claim_path):
+            if filesystem.exists(name):
+                return False
+            filesystem.makedirs(directory, exist_ok=True)
+            # Another job may create the claim, or remove the empty directory.
+            with suppress(FileExistsError, FileNotFoundError):
+                filesystem.pipe_file(claim_path, self._owner_id, mode="create")
+        with suppress(FileNotFoundError):
+            return bool(filesystem.cat_file(claim_path) == self._owner_id)
+        return False
 
     def _remove_checkpoint(self, path: str) -> None:
-        for name in self._list_names(path):
-            self._paths.pop(name, None)
+        for callback in self._callbacks:
+            self._paths.pop(callback._fs._strip_protocol(path), None)
         self._remove_file(path)
+
+
+def _get_claim_directory(callback: Any) -> str:
+    return f"{callback.dirpath}/.stepmark-claims"

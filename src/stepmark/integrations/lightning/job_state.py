@@ -1,15 +1,19 @@
 """Declares which objects of a Trainer a checkpoint holds."""
 
+from collections import Counter
 from typing import Any, NamedTuple
 
 from lightning.pytorch import callbacks
 from torch import nn
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, Sampler
 
+from stepmark.integrations.declared_fields import OtherAttributes
 from stepmark.integrations.lightning.checkpoint_files import CheckpointFiles
 from stepmark.integrations.lightning.logged_results import LoggedResults
 from stepmark.integrations.lightning.progress import TrainerProgress
+from stepmark.integrations.lightning.reporters import list_library_names
 from stepmark.state.codec.instances import get_package
+from stepmark.worker.worker import Worker
 
 _DISPLAY_CALLBACKS = (
     *(callbacks.ProgressBar, callbacks.ModelSummary),
@@ -17,6 +21,8 @@ _DISPLAY_CALLBACKS = (
 )
 _MODULE_CACHES = ("forward", "_metric_attributes")
 """DDPStrategy assigns the first in each step. The second is keyed by addresses."""
+_Samplers = dict[str, tuple[object, list[str]]]
+"""By name, each of PyTorch's samplers, and its attributes that hold further samplers."""
 
 
 class JobState(NamedTuple):
@@ -24,9 +30,11 @@ class JobState(NamedTuple):
     unverified_keys: list[str]
     process_local: list[str]
     framework_objects: list[object]
+    attributes: list[OtherAttributes]
+    """They copy the attributes of objects outside the state to a holder in it, and back."""
 
 
-def declare_state(trainer: Any) -> JobState:
+def declare_state(worker: Worker, trainer: Any) -> JobState:
     """Call it before the first batch, once Lightning has created the optimizers and loaders."""
     displays = [c for c in trainer.callbacks if isinstance(c, _DISPLAY_CALLBACKS)]
     saved_callbacks: dict[str, Any] = {}
@@ -35,6 +43,23 @@ def declare_state(trainer: Any) -> JobState:
             name = type(callback).__name__
             is_repeated = name in saved_callbacks
             saved_callbacks[f"{name}_{len(saved_callbacks)}" if is_repeated else name] = callback
+    reporters = [trainer.profiler, *trainer.loggers, *displays]
+    framework_objects = [trainer, trainer.strategy, *reporters]
+    values, samplers = _read_validation_variables(trainer)
+    validation = _hold_attributes(values)
+    attributes = [
+        OtherAttributes(sampler, known_names, (), validation, f"{name}.")
+        for name, (sampler, known_names) in samplers.items()
+    ]
+    trainer_holder, class_counts = _hold_attributes(trainer._read_job_attributes()), Counter[str]()
+    for reporter in reporters:
+        if (names := list_library_names(reporter)) is not None:
+            name = type(reporter).__name__
+            prefix = f"{name}{'_' * class_counts[name]}."
+            class_counts[name] += 1
+            attributes.append(
+                OtherAttributes(reporter, names, framework_objects, trainer_holder, prefix)
+            )
     state = {
         "model": trainer.lightning_module,
         "optimizers": list(trainer.optimizers),
@@ -42,11 +67,11 @@ def declare_state(trainer: Any) -> JobState:
         "callbacks": saved_callbacks,
         "datamodule": trainer.datamodule,
         "precision": trainer.precision_plugin,
-        "validation": _hold_attributes(_read_validation_variables(trainer)),
-        "trainer": _hold_attributes(trainer._read_job_attributes()),
+        "validation": validation,
+        "trainer": trainer_holder,
         "progress": TrainerProgress(trainer),
         "logged": LoggedResults(trainer),
-        "checkpoint_files": CheckpointFiles(trainer),
+        "checkpoint_files": CheckpointFiles(worker, trainer),
     }
     # A logged value may be a clock reading, and file names depend on the files of earlier runs.
     unverified_keys = ["logged", "checkpoint_files"] + [
@@ -58,7 +83,8 @@ def declare_state(trainer: Any) -> JobState:
         state,
         unverified_keys,
         [f"state/model<attributes>/{name}" for name in _MODULE_CACHES],
-        [trainer, trainer.strategy, trainer.profiler, *trainer.loggers, *displays],
+        framework_objects,
+        attributes,
     )
 
 
@@ -68,9 +94,21 @@ def _hold_attributes(values: dict[str, Any]) -> nn.Module:
     return holder
 
 
-def _read_validation_variables(trainer: Any) -> dict[str, Any]:
+def _read_validation_variables(trainer: Any) -> tuple[dict[str, Any], _Samplers]:
     """Possibly only Lightning refers to them, so that no check of the job's variables sees them."""
-    values = {}
+    values: dict[str, Any] = {}
+    samplers: _Samplers = {}
+
+    def add_variable(name: str, value: Any) -> None:
+        if not (isinstance(value, Sampler) and get_package(type(value)) == "torch"):
+            values[name] = value
+        elif all(value is not sampler for sampler, _ in samplers.values()):
+            values[name] = getattr(value, "generator", None)
+            inner = {key: v for key, v in vars(value).items() if isinstance(v, Sampler)}
+            samplers[name] = value, list(inner)
+            for key, sampler in inner.items():
+                add_variable(f"{name}_{key}", sampler)
+
     val_loop = trainer.fit_loop.epoch_loop.val_loop
     if trainer.enable_validation and val_loop._combined_loader is None:
         trainer.validating = True
@@ -84,8 +122,6 @@ def _read_validation_variables(trainer: Any) -> dict[str, Any]:
             vars(loader).update(persistent_workers=False, _iterator=None)
             names = ("dataset", "collate_fn", "generator", "sampler", "batch_sampler")
             variables = {name: getattr(loader, name) for name in names}
-            for name in ("sampler", "batch_sampler"):
-                if get_package(type(variables[name])) == "torch":
-                    variables[name] = getattr(variables[name], "generator", None)
-        values.update({f"{name}_{index}": value for name, value in variables.items()})
-    return values
+        for name, value in variables.items():
+            add_variable(f"{name}_{index}", value)
+    return values, samplers

@@ -1,36 +1,69 @@
-"""Passes Lightning's metrics to Worker.log."""
+"""Passes what Lightning's loggers get to the job's metrics."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from lightning.pytorch.loggers.logger import DummyLogger
 
-from stepmark.worker.metric_values import RESERVED_NAMES
-from stepmark.worker.worker import Worker
+from stepmark.integrations.metric_forwarder import MetricForwarder
 
 
-class JobLogger(DummyLogger):
-    """Logs on rank 0, like Lightning's own loggers."""
+class PlaceholderLogger(DummyLogger):
+    """Without any logger, Lightning would not compute the values for one."""
 
-    def __init__(self, worker: Worker) -> None:
+    def __init__(self, directory: str) -> None:
         super().__init__()
-        self._worker = worker
-        self._in_step = False
-        self._early_metrics: list[dict[str, Any]] | None = []
-        """Those from before the first step of this process, or None once that has begun."""
+        self._directory = directory
 
-    def log_metrics(self, metrics: Mapping[str, Any], step: int | None = None) -> None:
-        """The job's own step, rank and time identify a value, so Lightning's are dropped."""
-        if self._in_step and self._worker.rank == 0:
-            self._worker.log({n: v for n, v in metrics.items() if n not in RESERVED_NAMES})
-        elif self._early_metrics is not None:
-            self._early_metrics.append(dict(metrics))
+    @property
+    def save_dir(self) -> str:
+        return self._directory
 
-    def begin_step(self, step: int) -> None:
-        """The hooks before the first batch run in every process, but count only for step 0."""
-        early_metrics, self._early_metrics, self._in_step = self._early_metrics, None, True
-        for metrics in early_metrics if early_metrics and step == 0 else ():
-            self.log_metrics(metrics)
+    @property
+    def log_dir(self) -> str:
+        return self._directory
 
-    def end_step(self) -> None:
-        self._in_step = False
+
+class LoggerObserver:
+    """Lightning passes one dict to each logger in turn, and that counts as one record."""
+
+    def __init__(self, forwarder: MetricForwarder) -> None:
+        self._forwarder = forwarder
+        self._last_metrics: object = None
+        self._receivers: list[object] = []
+        """The loggers that have got `_last_metrics`."""
+        self._is_in_call = False
+
+    def observe_loggers(self, trainer: Any) -> None:
+        """Call it again after an assignment to `trainer.loggers`."""
+        trainer.loggers = trainer.loggers or [PlaceholderLogger(trainer.default_root_dir)]
+        for logger in trainer.loggers:
+            method = logger.log_metrics
+            method = method.method if type(method) is _ObservedMethod else method
+            vars(logger)["log_metrics"] = _ObservedMethod(self, method)
+
+    def call_method(self, method: Callable[..., Any], *args: Any, **options: Any) -> Any:
+        if self._is_in_call:  # One logger delegates to another.
+            return method(*args, **options)
+        metrics: Mapping[str, Any] = args[0] if args else options.get("metrics", {})
+        if metrics is not self._last_metrics or any(method is m for m in self._receivers):
+            self._last_metrics, self._receivers = metrics, []
+            self._forwarder.log_numbers(metrics)
+        self._receivers.append(method)
+        self._is_in_call = True
+        try:
+            return method(*args, **options)
+        finally:
+            self._is_in_call = False
+
+
+class _ObservedMethod:
+    def __init__(self, observer: LoggerObserver, method: Callable[..., Any]) -> None:
+        self._observer, self.method = observer, method
+
+    def __call__(self, *args: Any, **options: Any) -> Any:
+        return self._observer.call_method(self.method, *args, **options)
+
+    def __reduce__(self) -> Any:
+        """A copy or pickle of the logger gets its plain method."""
+        return self.method.__reduce__()

@@ -89,7 +89,7 @@ class FitLoop(_FitLoop):
 
     def on_run_end(self) -> None:
         if self.steps:
-            self.steps.close()
+            self.steps.end_training()
         super().on_run_end()
 
     def _continue_epoch(self) -> None:

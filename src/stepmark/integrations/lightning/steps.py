@@ -8,13 +8,13 @@ from typing import Any
 from stepmark.data.source import EndOfInput
 from stepmark.errors import UsageError
 from stepmark.integrations.lightning.job_state import declare_state
-from stepmark.integrations.lightning.logger import JobLogger
+from stepmark.integrations.metric_forwarder import MetricForwarder
 from stepmark.integrations.torch import TorchLoader
 from stepmark.integrations.torch.batch_reader import get_length
 from stepmark.integrations.torch.loader_components import has_own_order
 from stepmark.integrations.torch.window_loader import WindowLoader
 from stepmark.worker.loop_options import LoopOptions
-from stepmark.worker.worker import Worker, get_session, open_loop
+from stepmark.worker.worker import Worker, open_loop
 
 _UNBOUNDED_BATCH_COUNT = 10**12
 """Bounds a job without max_epochs, which `should_stop` or max_steps ends."""
@@ -50,15 +50,15 @@ class FitSteps:
         worker: Worker,
         trainer: Any,
         window: CurrentWindow,
-        logger: JobLogger,
+        metrics: MetricForwarder,
         own_state: dict[str, Any],
         options: LoopOptions,
     ) -> None:
         """Restore the newest checkpoint into the Trainer."""
-        self._worker, self._trainer, self._window, self._logger = worker, trainer, window, logger
+        self._worker, self._trainer, self._window, self._metrics = worker, trainer, window, metrics
         self._in_step = False
         self._next_position = (0, 0)
-        job = declare_state(trainer)
+        job = declare_state(worker, trainer)
         if shared_keys := job.state.keys() & own_state.keys():
             raise UsageError(f"state has the Trainer's own keys {sorted(shared_keys)}; rename them")
         own_state.update(job.state)  # The job may assign to its keys in a step.
@@ -70,7 +70,9 @@ class FitSteps:
             process_local=[*options.process_local, *job.process_local],
         )
         self._loop = open_loop(worker, own_state, self._source, options, job.framework_objects)
-        self._job_id = get_session(worker).link.directive.job_id
+        self._attributes = job.attributes
+        for attributes in self._attributes:
+            attributes.apply()
 
     def begin_step(self) -> bool:
         """End the current step and begin the next. Return False if the job has no further one."""
@@ -84,9 +86,7 @@ class FitSteps:
         self._in_step = True
         self._window.batches.extend(batch.records)
         self._next_position = self._source.locate_step(batch.step)
-        self._logger.begin_step(batch.step)
-        if batch.step == 0:
-            self._checkpoint_files.add_earlier_paths(self._job_id)
+        self._metrics.attach_loop(self._loop)
         return True
 
     def prepare_batch(self) -> bool:
@@ -104,18 +104,24 @@ class FitSteps:
         self._next_position = epoch, index + 1
         return True
 
-    def close(self) -> None:
-        """Return once the final checkpoint has committed."""
+    def end_training(self) -> None:
+        """Call it before `on_train_end`. A resume of the finished job continues from here."""
         if self._in_step and self._loop.step + 1 < self._source.get_step_count():
             self._worker.finish()
         self._end_step()
+        self._loop.freeze_state(lambda: {"model": self._trainer.lightning_module})
+
+    def close(self) -> None:
+        """Call it after the last hook. It returns once the final checkpoint has committed."""
         self._loop.close()
-        self._checkpoint_files.remove_listing(self._job_id)
+        self._checkpoint_files.release_claims()
 
     def _end_step(self) -> None:
         if self._in_step:
             self._in_step = False
-            self._logger.end_step()
+            for attributes in self._attributes:
+                attributes.collect()
+            self._loop.update_step_count()
             self._loop.end_step()
 
     def _create_source(self, options: LoopOptions) -> WindowLoader:
@@ -129,10 +135,16 @@ class FitSteps:
             endless=batch_count != get_length(loader),
             process_local=[*options.process_local, *_list_seekable_names(loader)],
         )
-        # With manual optimization, a batch may take any number of optimizer steps.
-        has_step_limit = trainer.max_steps != -1 and trainer.lightning_module.automatic_optimization
-        max_steps = trainer.max_steps if has_step_limit else None
-        return WindowLoader(source, trainer.accumulate_grad_batches, max_steps)
+        return WindowLoader(source, trainer.accumulate_grad_batches, self._compute_max_steps)
+
+    def _compute_max_steps(self) -> int | None:
+        """With manual optimization, a batch may take any number of optimizer steps."""
+        trainer = self._trainer
+        if trainer.max_steps == -1 or not trainer.lightning_module.automatic_optimization:
+            return None
+        # A step whose last batch is None has made no update, so max_steps does not count it.
+        skipped_count = trainer.fit_loop.epoch_loop._batches_that_stepped - trainer.global_step
+        return int(trainer.max_steps + max(0, skipped_count))
 
 
 def _list_seekable_names(loader: Any) -> list[str]:

@@ -8,10 +8,11 @@ import lightning
 from stepmark.errors import UsageError
 from stepmark.integrations.lightning.checkpoint_files import set_default_directories
 from stepmark.integrations.lightning.environment import configure_ranks, prepare_data
-from stepmark.integrations.lightning.logger import JobLogger
+from stepmark.integrations.lightning.logger import LoggerObserver
 from stepmark.integrations.lightning.loops import FitLoop
 from stepmark.integrations.lightning.options import check_options
 from stepmark.integrations.lightning.steps import CurrentWindow, FitSteps
+from stepmark.integrations.metric_forwarder import MetricForwarder
 from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.worker import Worker
 
@@ -50,8 +51,9 @@ class Trainer(lightning.Trainer):
         self._options = LoopOptions(unverified_keys, process_local, save_variables)
         super().__init__(**configure_ranks(worker, arguments))
         self._worker, self._own_state = worker, {} if state is None else state
-        self._job_logger = JobLogger(worker)
-        self.loggers = [*self.loggers, self._job_logger]
+        self._metrics = MetricForwarder(worker)
+        self._logger_observer = LoggerObserver(self._metrics)
+        self._logger_observer.observe_loggers(self)
         self.fit_loop = FitLoop(self, self._open_steps)
         vars(self._data_connector)["prepare_data"] = self._prepare_run
         # Lightning's handler would run a collective on SIGTERM, and end the job as a failure.
@@ -88,14 +90,15 @@ class Trainer(lightning.Trainer):
         if self.fit_loop.steps:
             raise UsageError("fit was called twice on one Trainer; pass a larger max_epochs")
         super().fit(model, train_dataloaders, val_dataloaders, datamodule, None, weights_only)
+        if steps := self.fit_loop.steps:
+            steps.close()
 
     def _prepare_run(self) -> None:
         """Lightning calls it after it has attached the module's callbacks, and before `setup`."""
         check_options(self)
+        self._logger_observer.observe_loggers(self)
         set_default_directories(self)
         prepare_data(self._worker, self)
 
     def _open_steps(self, window: CurrentWindow) -> FitSteps:
-        return FitSteps(
-            self._worker, self, window, self._job_logger, self._own_state, self._options
-        )
+        return FitSteps(self._worker, self, window, self._metrics, self._own_state, self._options)

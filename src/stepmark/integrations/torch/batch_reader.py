@@ -58,6 +58,7 @@ class LoaderBatchReader:
     Attributes:
         shares_generators: Whether the dataset draws from the job's own global generators.
         process_digests: The variables of the last batch's process, if it has sent them.
+        ignores_excess: Whether a finite loader may have more batches than an epoch has steps.
     """
 
     def __init__(
@@ -78,7 +79,7 @@ class LoaderBatchReader:
         self.step = 0
         self.shares_generators = not (loader.num_workers or has_own_order(loader))
         self.process_digests: Digests | None = None
-        self.is_endless = is_endless
+        self.is_endless, self.ignores_excess = is_endless, False
         # By process index, its latest report and a position that precedes it.
         self._reports: dict[int, tuple[Report, LoaderPosition]] = {}
         snapshot_steps: int = (loader.num_workers and loader.snapshot_every_n_steps) or 1
@@ -186,7 +187,7 @@ class LoaderBatchReader:
         """Raise DataError if the epoch's steps have left batches of a finite loader unread."""
         if self.is_endless:
             discard_batches(self._epoch_reader, self.cursor, self._epoch, report_progress)
-        elif self._epoch_reader.read_records(may_end=True) is not END:
+        elif self._epoch_reader.read_records(may_end=True) is not END and not self.ignores_excess:
             raise DataError(
                 f"the loader has more than {self.cursor.epoch_steps} batches in one epoch; pass a "
                 "larger max_batches to TorchLoader, or endless=True to end each epoch there"
@@ -210,6 +211,7 @@ class LoaderBatchReader:
             cursor.reports = [report for report, _ in reports]
             cursor.loader_state = self.save_loader_state()
             cursor.changes = self.monitor.compute_changes(self.compute_digests())
+            cursor.values = self.monitor.save_values(cursor.changes.digests)
             self._forget_records(
                 {*cursor.changes.digests, *self.monitor.records.list_changed_mappings()}
             )

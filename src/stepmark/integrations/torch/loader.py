@@ -137,6 +137,10 @@ class TorchLoader:
             raise EndOfInput
         return self._batch
 
+    def ignore_excess_batches(self) -> None:
+        # A framework that ends each epoch by count calls it after `open`.
+        self._get_reader().ignores_excess = True
+
     def activate_pass(self) -> AbstractContextManager[None]:
         return self._get_reader().activate_pass()
 

@@ -62,6 +62,7 @@ class LoaderCursor(msgspec.Struct):
         record_digests: Of the variables that hold records, and that no process has changed.
         epoch_ends: For each epoch up to the last that had fewer than `epoch_steps` batches on every
             rank, the number of steps from the first position to its end.
+        values: The result of VariableValues.save_values for `changes`.
     """
 
     seeds: list[int]
@@ -84,6 +85,7 @@ class LoaderCursor(msgspec.Struct):
     order_seed: int | None = None
     record_digests: dict[str, int] | None = None
     epoch_ends: list[int] = []
+    values: dict[str, tuple[bool, Any]] = {}
 
 
 def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:

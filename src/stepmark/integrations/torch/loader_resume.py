@@ -4,6 +4,7 @@ A position is used only if, in a forked process, reading from it gives the recor
 with the recorded variables. Positions lie before the checkpoint, so nothing is read ahead.
 """
 
+import copy
 import logging
 from collections.abc import Iterable, Iterator
 from contextlib import closing
@@ -43,6 +44,8 @@ class Attempt:
     position: LoaderPosition
     compares_batches: bool = True
     compares_variables: bool = True
+    assigns_values: bool = False
+    """It first gives the variables their saved values, because steps may have changed them."""
 
 
 class LoaderResume:
@@ -64,15 +67,17 @@ class LoaderResume:
         """Afterwards, the reader returns the batch of `step`. Raise MismatchError if it cannot."""
         report_progress = partial(self._context.report_progress, "reading the input again")
         failure, attempts = "", list(self._generate_attempts())
+        # An assignment replaces what an earlier attempt has left in the variables.
+        last_attempt = [attempt for attempt in attempts if not attempt.assigns_values][-1]
         for attempt in attempts:
-            if attempt is not attempts[-1] and (
+            if attempt is not last_attempt and (
                 trial_failure := run_trial(partial(self._try_attempt, attempt), self._report_trial)
             ):
-                failure = trial_failure
+                failure = failure if attempt.assigns_values else trial_failure
                 continue
             if not attempt.compares_variables:
                 logger.warning("TorchLoader resumes unverified: %s", failure or "its epochs differ")
-            elif failure and attempt.compares_batches:
+            elif failure and attempt.compares_batches and not attempt.assigns_values:
                 logger.warning(
                     "TorchLoader reads its input again from epoch %d, because after a seek %s",
                     attempt.position.epoch,
@@ -82,6 +87,7 @@ class LoaderResume:
                 self._compare_records()  # A batch that differs is the more specific error.
                 return
             self._has_used_loader = True  # Its trial could not run, and it has changed the objects.
+            self._reader.close()
         raise MismatchError(
             f"the dataset of TorchLoader differs from the checkpoint's: {failure}. Either its data "
             "or code has changed (--allow-change dataset then continues by count, which may skip "
@@ -144,10 +150,15 @@ class LoaderResume:
         positions = [saved.hint] if saved.hint.index > saved.epoch_start.index else []
         positions += [saved.epoch_start, new_epoch] if new_epoch.epoch > saved.origin.epoch else []
         hints = list(filter(self._is_usable_hint, positions))
-        yield from map(Attempt, [*hints, saved.origin])
-        if uses_state:  # Earlier batches may have depended on earlier values of the state.
-            hints = [p for p in (end, saved.hint) if p.loader_state and can_seek(p.loader_state)]
-            hints += [new_epoch, LoaderPosition()] if new_epoch.epoch else [new_epoch]
+        yield from map(Attempt, hints)
+        yield from (Attempt(hint, assigns_values=True) for hint in hints[:1] if saved.values)
+        yield Attempt(saved.origin)
+        # Earlier batches may have depended on earlier values of the state or of the variables.
+        latest = [p for p in (end, saved.hint) if p.loader_state and can_seek(p.loader_state)]
+        for position in [*latest, new_epoch] if saved.values else ():
+            yield Attempt(position, compares_batches=False, assigns_values=True)
+        if uses_state:
+            hints = [*latest, new_epoch, *([LoaderPosition()] if new_epoch.epoch else [])]
         if uses_state or self._context.is_input_changed:
             yield from (Attempt(hint, compares_batches=False) for hint in hints)
         if self._context.is_input_changed:
@@ -186,6 +197,8 @@ class LoaderResume:
         reader, saved = self._reader, self._prepare_cursor(attempt)
         checksum = attempt.position.checksum
         process_digests: dict[int, Digests] = {report.step: {} for report in saved.reports}
+        if attempt.assigns_values:  # Reading may change these copies.
+            reader.monitor.assign_values(copy.deepcopy(saved.values))
         with preserve_global_generators():
             reader.seek(saved, attempt.position)
             first_step = reader.step
@@ -209,6 +222,8 @@ class LoaderResume:
                     return f"the epoch that ended with step {step} has further batches"
         if attempt.compares_batches and checksum != saved.checksum:
             return f"a batch of steps {first_step} to {self._step - 1} has other records"
+        if attempt.assigns_values:
+            reader.monitor.assign_values(saved.values)
         if not attempt.compares_variables:
             return ""
         if names := list_changed_names(self._state_digests, reader.monitor.compute_state_digests()):
@@ -227,11 +242,15 @@ class LoaderResume:
         assert saved.changes is not None
         names = monitor.list_differences(saved.changes, self._reader.compute_digests())
         is_same_start = attempt.position is saved.origin or not attempt.position.loader_state
-        is_same_input = attempt.compares_batches and not self._uses_state
+        is_same_input = attempt.compares_batches and not (
+            self._uses_state or attempt.assigns_values
+        )
         if is_same_start and is_same_input and not self._has_used_loader:
             # The iterator and the processes have repeated every call. The loop cannot change them.
             return describe_differences(_omit_iterator(names))
-        for report in saved.reports:
+        # The processes of an epoch that has ended affect no later batch.
+        has_ended = attempt.assigns_values and self._target.index == saved.epoch_steps
+        for report in () if has_ended else saved.reports:
             names += monitor.list_differences(report.changes, process_digests[report.step])
         return describe_differences(names)
 

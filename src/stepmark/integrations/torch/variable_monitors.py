@@ -23,6 +23,7 @@ from stepmark.integrations.torch.loader_variables import (
 )
 from stepmark.integrations.torch.process_seeds import BatchSeeder
 from stepmark.integrations.torch.record_variables import RecordVariables
+from stepmark.integrations.torch.variable_values import SavedValues, VariableValues
 from stepmark.protocol.text import join_names
 from stepmark.state.codec.generators import get_global_states
 
@@ -72,11 +73,20 @@ class VariableMonitor:
         reader = LoaderVariableReader(self.process_local, [loader, *self._generators], find_origin)
         reader.read_variables(roots, self.seek_step)
         self.objects = [loader, *self._generators, *reader.objects]
+        self._variables = dict(reader.values)  # Without those of the iterator.
         return reader
+
+    def save_values(self, names: Collection[str]) -> SavedValues:
+        """Call it directly after `read_variables`."""
+        return self._values.save_values(names, self._variables)
+
+    def assign_values(self, saved: SavedValues) -> None:
+        self._values.assign_values(saved, self.read_variables().values)
 
     def digest_records(self, report_progress: Callable[[int, int], None]) -> None:
         """Set `records`. Call it once, before the restore: it reads every row of each table."""
         self.records = RecordVariables(self._initial_reader, report_progress)
+        self._values = VariableValues(self._initial_reader.values)
         del self._initial_reader
 
     def check_process_copies(self) -> None:

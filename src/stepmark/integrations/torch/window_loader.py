@@ -19,30 +19,35 @@ _POSITION_SETTINGS = ("batch_size", "steps_per_epoch", "accumulation_steps")
 class WindowLoader:
     """`batch.records` is a list of `window_size` microbatches, or of fewer at an epoch's end.
 
-    Every epoch must have the same number of microbatches, and every rank must have each of them.
+    Every epoch has the first one's number of microbatches, and every rank must have each of them.
+
+    Args:
+        get_max_steps: Returns a further limit of the step count, if there is one.
     """
 
-    def __init__(self, loader: TorchLoader, window_size: int, max_steps: int | None = None) -> None:
-        self._loader, self._window_size, self._max_steps = loader, window_size, max_steps
+    def __init__(
+        self, loader: TorchLoader, window_size: int, get_max_steps: Callable[[], int | None]
+    ) -> None:
+        self._loader, self._window_size, self._get_max_steps = loader, window_size, get_max_steps
         self._step = self._step_count = self._epoch_length = self.epoch_steps = 0
 
     def open(self, context: InputContext) -> None:
         self._saved_fingerprint = context.saved_fingerprint
         # The reference digests are those of windows. The replay check compares them.
         self._loader.open(replace(context, reference_batches=()))
+        self._loader.ignore_excess_batches()
         self._epoch_length = int(self._loader.get_fingerprint()["steps_per_epoch"])
         if not self._epoch_length:
             raise DataError("the training loader has no batches")
         self.epoch_steps = -(-self._epoch_length // self._window_size)
         self._step_count = self._loader.get_step_count() // self._epoch_length * self.epoch_steps
-        if self._max_steps is not None:
-            self._step_count = min(self._step_count, self._max_steps)
 
     def get_fingerprint(self) -> dict[str, str]:
         return self._loader.get_fingerprint() | {"accumulation_steps": str(self._window_size)}
 
     def get_step_count(self) -> int:
-        return self._step_count
+        max_steps = self._get_max_steps()
+        return self._step_count if max_steps is None else min(self._step_count, max_steps)
 
     def locate_step(self, step: int) -> tuple[int, int]:
         """Return the epoch, and the index in it of the step's first microbatch."""

@@ -7,7 +7,6 @@ has `on_epoch_end` and the next `on_epoch_begin`, so a resume repeats and omits 
 import time
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
-from numbers import Real
 from typing import Any
 
 import torch
@@ -16,11 +15,12 @@ from torch.utils.data import IterableDataset
 
 from stepmark.data.arguments import check_strings
 from stepmark.errors import UsageError
+from stepmark.integrations.metric_forwarder import MetricForwarder
 from stepmark.integrations.torch.loader import TorchLoader
 from stepmark.integrations.torch.loader_variables import ITERATOR_NAME
 from stepmark.integrations.torch.stateful_copy import create_stateful_loader
 from stepmark.integrations.torch.window_loader import WindowLoader
-from stepmark.integrations.transformers.best_model import BestModel
+from stepmark.integrations.transformers.best_model import BestModel, forget_missing_checkpoint
 from stepmark.integrations.transformers.refusals import (
     check_loader,
     check_train_call,
@@ -28,7 +28,6 @@ from stepmark.integrations.transformers.refusals import (
 )
 from stepmark.integrations.transformers.trainer_state import UNVERIFIED_KEYS, SavedTrainer
 from stepmark.worker.loop_options import LoopOptions
-from stepmark.worker.metric_values import RESERVED_NAMES
 from stepmark.worker.worker import Worker, open_loop
 
 
@@ -71,7 +70,7 @@ class TrainerAdapter:
         self._worker, self._trainer, self._job_state = worker, trainer, job_state
         self._options, self._loader_process_local = options, loader_process_local
         self._best_model: BestModel | None = None
-        self._is_stepping = False
+        self._metrics = MetricForwarder(worker)
         overrides: dict[str, Any] = {
             "train": self._train,
             "_inner_training_loop": self._run_training,
@@ -94,8 +93,10 @@ class TrainerAdapter:
     def _run_training(self, *args: Any, **options: Any) -> Any:
         check_train_call(options["resume_from_checkpoint"], options["trial"])
         self._ignored_keys = options["ignore_keys_for_eval"]
+        # It concerns only the Trainer's own resume, through which the adapter enters an epoch.
+        self._trainer.args.ignore_data_skip = False
         if self._trainer.args.load_best_model_at_end:
-            self._best_model = BestModel(self._trainer)
+            self._best_model = BestModel(self._trainer, self._originals["_load_best_model"])
             self._job_state["best_model"] = self._best_model.module
         return self._originals["_inner_training_loop"](*args, **options)
 
@@ -116,10 +117,8 @@ class TrainerAdapter:
     def _log_values(self, *args: Any, **options: Any) -> None:
         entry_count = len(self._trainer.state.log_history)
         self._originals["log"](*args, **options)
-        if self._is_stepping and self._worker.rank == 0:
-            for entry in self._trainer.state.log_history[entry_count:]:
-                names = [name for name, value in entry.items() if isinstance(value, Real)]
-                self._worker.log({n: entry[n] for n in names if n not in RESERVED_NAMES})
+        for entry in self._trainer.state.log_history[entry_count:]:
+            self._metrics.log_numbers(entry)
 
     def _run_epochs(self, trial: None, sample_count: int, start_time: float) -> Any:
         trainer = self._trainer
@@ -133,12 +132,16 @@ class TrainerAdapter:
         saved.apply()
         # The Trainer divides the counts of all steps by the time since then.
         self._start_time = start_time - saved.state["trainer_runtime"]
-        self._is_stepping = True
+        if self._best_model:
+            self._best_model.check_availability()
         while not self._loop.is_at_end():
             self._run_epoch()
-        self._is_stepping = False
+        self._loop.freeze_state(lambda: {"model": trainer.model})
+        if not self._best_model:
+            forget_missing_checkpoint(trainer)
+        result = self._originals["_finalize_training"](trial, sample_count, self._start_time)
         self._loop.close()
-        return self._originals["_finalize_training"](trial, sample_count, self._start_time)
+        return result
 
     def _create_source(self) -> WindowLoader:
         trainer, loader = self._trainer, self._loader
@@ -154,15 +157,15 @@ class TrainerAdapter:
         if not isinstance(loader.dataset, IterableDataset):
             # A seek runs the sampler from the epoch's start, inside a wrapper that would differ.
             process_local.append(ITERATOR_NAME)
-        batches = TorchLoader(loader, trainer.state.num_train_epochs, process_local=process_local)
-        return WindowLoader(
-            batches, trainer.args.gradient_accumulation_steps, trainer.state.max_steps
-        )
+        epochs, max_steps = trainer.state.num_train_epochs, trainer.state.max_steps
+        batches = TorchLoader(loader, epochs, process_local=process_local)
+        return WindowLoader(batches, trainer.args.gradient_accumulation_steps, lambda: max_steps)
 
     def _run_epoch(self) -> None:
         trainer, state = self._trainer, self._saved.state
         epoch, batch_index = self._source.locate_step(self._loop.step)
         microbatches = self._loop.begin_step().records
+        self._metrics.attach_loop(self._loop)
         if not state["is_in_epoch"]:  # A finished job has been extended.
             trainer.control.should_training_stop, state["is_in_epoch"] = False, True
             self._call_epoch_begin()

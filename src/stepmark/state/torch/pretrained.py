@@ -18,6 +18,8 @@ GENERATION_CONFIG_NAME = "generation_config.json"
 ADAPTER_CONFIG_NAME = "adapter_config.json"
 ADAPTER_WEIGHTS_NAME = "adapter_model.safetensors"
 _WRAPPED_NAMES = frozenset({"", "module", "_orig_mod"})
+described_models: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+"""By a module that holds only a copy of weights, the model whose files describe them."""
 
 
 class PretrainedFiles(msgspec.Struct, omit_defaults=True):
@@ -34,6 +36,7 @@ def describe_pretrained(module: Any, prefix: str) -> str | None:
     `prefix` is the module's qualified name in a module of the state. A submodule gets None, because
     it cannot be exported.
     """
+    module = module if prefix else described_models.get(module, module)
     if not (hasattr(type(module), "save_pretrained") and {*prefix.split(".")} <= _WRAPPED_NAMES):
         return None
     try:
