@@ -12,7 +12,7 @@ start = time.monotonic()
 reads = EarlyReads() if sys.argv[1] == "traced" else None
 {setup}
 end = time.monotonic()
-reason = reads and (reads.end_setup() or reads.describe_change())
+reason = reads and reads.describe_change()
 print(f"{{end - start:.2f}} s, check {{time.monotonic() - end:.3f}} s", reason or "")
 """
 MODEL_IMPORT = "from transformers import GPT2Config, GPT2LMHeadModel"

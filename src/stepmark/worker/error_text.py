@@ -29,7 +29,7 @@ def is_usage_exit(error: BaseException) -> bool:
 def describe_error(error: BaseException) -> str:
     """Return argparse's own message, or the error with a traceback of the user's frames."""
     text = _find_parser_message(error) or "".join(_extract_traceback(error).format())
-    text = redact_credentials(_redact_settings(text.rstrip())) + describe_limit(error)
+    text = redact_text(text.rstrip()) + describe_limit(error)
     return text[-MAX_ERROR_CHARACTERS:].encode(errors="backslashreplace").decode()
 
 
@@ -38,6 +38,11 @@ def locate_error(error: BaseException) -> str:
     frames = _extract_traceback(error).stack[-1:]
     text = "".join(f"{os.path.basename(frame.filename)}:{frame.lineno}" for frame in frames)
     return text.encode(errors="backslashreplace").decode()
+
+
+def redact_text(text: str) -> str:
+    """Call it on each text of the job's exceptions that leaves the worker, before truncating it."""
+    return redact_credentials(_redact_settings(text))
 
 
 def _redact_settings(text: str) -> str:

@@ -24,6 +24,7 @@ from stepmark.protocol.process import adopt_orphans, read_private_bytes
 from stepmark.protocol.worker import WorkerDirective
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.early_reads import EarlyReads
+from stepmark.worker.error_text import describe_error, redact_text
 from stepmark.worker.failures import create_failure
 from stepmark.worker.rank_variables import (
     defer_programs,
@@ -115,8 +116,8 @@ class Startup:
             self.session = self._create_session(self._directive)
             self.session.set_activity("starting")
         if self.session is None:
-            traceback.print_exception(error)
-            self._reject_process(f"its set-up raised {type(error).__name__}: {error}")
+            print(describe_error(error), file=sys.stderr)
+            self._reject_process(redact_text(f"its set-up raised {type(error).__name__}: {error}"))
         if not self.session.is_fenced():
             self._link.send(create_failure(self.session, error))
 
@@ -135,7 +136,7 @@ class Startup:
             score = _OOM_SCORE_PATH.read_text()
             _OOM_SCORE_PATH.write_text("1000")
             self.call_with_session(lambda _: _OOM_SCORE_PATH.write_text(score))
-        self._reads = EarlyReads()
+        self._reads = EarlyReads(self._reject_process)
         if self._reads.error:
             self._reject_process(self._reads.error)
         if self.forecast.rank is None:
@@ -159,14 +160,12 @@ class Startup:
         seconds = time.monotonic() - self._start_time
         if self._config.job.prestart and seconds >= 1:
             print(f"prestart: ran {seconds:.1f} s ahead, to {_locate_job()}", file=sys.stderr)
-        if self._reads:
-            self._reads.end_setup()
         self._link.send(SetupComplete(seconds, self._measure_rankless_bytes()))
         directive = self._link.wait_until(lambda directive: directive.assignment)
         if directive.assignment is None:
             os._exit(0)  # The job's exit handlers would see the initial state.
-        if reason := self._reads and self._reads.describe_change():
-            self._reject_process(reason)
+        if self._reads and self._reads.describe_change():
+            self._wait_for_kill()  # The tracer's thread rejects this process.
         try:
             self._open_session(directive)
         except Exception as error:  # The job's function must not catch it.
@@ -186,6 +185,9 @@ class Startup:
 
     def _reject_process(self, reason: str) -> NoReturn:
         self._link.send(SetupRejected(reason[:500].encode(errors="backslashreplace").decode()))
+        self._wait_for_kill()
+
+    def _wait_for_kill(self) -> NoReturn:
         self._link.wait_until(lambda _: False)
         os._exit(0)
 

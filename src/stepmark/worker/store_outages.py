@@ -6,6 +6,7 @@ import time
 from stepmark.protocol.agent import StoreOutage
 from stepmark.protocol.progress import NOT_WAITING
 from stepmark.retries import store_monitor
+from stepmark.worker.error_text import redact_text
 from stepmark.worker.session import Session
 
 MAX_ERROR_CHARACTERS = 500
@@ -38,6 +39,7 @@ def _report_outages(session: Session) -> None:
     while not session.is_fenced():
         time.sleep(config.retry_seconds)
         error = store_monitor.describe_outage(config.failure_timeout / 2)
+        error = error and redact_text(error)
         if error != reported:
             reported, text = error, error[:MAX_ERROR_CHARACTERS].encode(errors="backslashreplace")
             session.link.send(StoreOutage(session.generation, text.decode()))

@@ -4,6 +4,7 @@ import functools
 import http.server
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -13,13 +14,12 @@ import pytest
 from stepmark.protocol.process import list_children
 
 SCRIPT = """
-import ctypes, mmap, os, signal, subprocess, sys, threading
+import ctypes, mmap, os, signal, socket, sqlite3, subprocess, sys, threading
 from stepmark.worker.early_reads import EarlyReads
 {imported}
 reads = EarlyReads()
 assert not reads.error, reads.error
 {setup}
-reads.end_setup()
 print(flush=True)
 sys.stdin.readline()
 print(reads.describe_change())
@@ -27,7 +27,8 @@ assert "TracerPid:\\t0\\n" in open("/proc/self/status").read()
 """
 APPEND = "echo 2 >> data/table"
 NATIVE_OPEN = "ctypes.CDLL(None).open(b'data/table', 0)"
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+COMPARISON_ERROR = "its set-up has read from a server, whose data cannot be compared"
+CREATE_DATABASE = "c = sqlite3.connect('data/db'); c.execute('CREATE TABLE t (v)'); c.close()"
 
 
 def run_setup(directory, setup, edit, imported=""):
@@ -68,11 +69,12 @@ def run_setup(directory, setup, edit, imported=""):
         ("os.path.exists('override')", "touch override", "override"),
         ("os.path.realpath('latest')", "mkdir new && ln -sfn new latest", "latest"),
         ("open('data/table', 'r+').write('own')", APPEND, "data/table"),
-        pytest.param(
+        ("os.chdir('latest'); open('table').read()", "mkdir new && ln -sfn new latest", "latest"),
+        ("subprocess.run('true', cwd='latest')", "mkdir new && ln -sfn new latest", "latest"),
+        (
             NATIVE_OPEN,
             "cp -p data/table old && printf 2 > data/table && touch -r old data/table",
             "data/table",
-            marks=KNOWN_ISSUE,
         ),
     ],
 )
@@ -131,6 +133,11 @@ def test_read_by_a_native_library_is_reported(tmp_path, module, write, read):
             "true",
         ),
         ("os.path.exists('cache/table'); os.system('cp -r data new && mv new cache')", "true"),
+        (f"{CREATE_DATABASE}; sqlite3.connect('data/db').execute('SELECT * FROM t')", "true"),
+        ("open('latest/table').read(); print(2, file=open('data/table', 'a'), flush=True)", "true"),
+        ("import shutil; os.path.exists('copy'); shutil.copy2('data/table', 'copy')", "true"),
+        ("os.listdir('latest'); os.mkdir('latest/own'); os.rename('data/own', 'data/new')", "true"),
+        ("a, b = socket.socketpair(); a.send(b'1'); b.recv(1)", "true"),
         ("os.makedirs('data', exist_ok=True)", "touch data/model"),
         ("ctypes.CDLL(None).open(None, 0); ctypes.CDLL(None).openat(999, b'table', 0)", APPEND),
     ],
@@ -162,7 +169,51 @@ def test_process_that_cannot_be_traced_says_so(tmp_path):
     run_setup(tmp_path, setup, "true")
 
 
-@KNOWN_ISSUE
+@pytest.mark.parametrize(
+    ("read", "own_write", "edit", "changed_path"),
+    [
+        ("sqlite3.connect('data/db').execute('SELECT * FROM t')", "", "data/db", "data/db"),
+        ("file = open('data/table', 'r+')", "file.write('3'); file.flush()", *["data/table"] * 2),
+        ("os.listdir('data')", "open('data/own', 'w')", "data/shard", "data"),
+    ],
+)
+def test_change_by_another_process_during_the_setup_is_reported(
+    tmp_path, read, own_write, edit, changed_path
+):
+    """The import has started that process, so it is not traced."""
+    imported = (
+        f"{CREATE_DATABASE}\nother = subprocess.Popen('read line; echo 2 >> {edit}', "
+        "shell=True, stdin=subprocess.PIPE)"
+    )
+    setup = f"{read}; other.communicate(b'\\n')\n{own_write}"
+    expected = f"{tmp_path / changed_path} has changed since its set-up read it"
+    assert run_setup(tmp_path, setup, "true", imported) == expected
+
+
+def test_exit_of_the_tracer_is_reported_before_the_assignment(tmp_path):
+    script = (
+        "import os, queue, signal\n"
+        "from stepmark.protocol.process import list_children\n"
+        "from stepmark.worker.early_reads import EarlyReads\n"
+        "EarlyReads((reasons := queue.Queue()).put)\n"
+        "os.kill(*list_children(os.getpid()), signal.SIGKILL)\n"
+        "print(reasons.get(timeout=60))"
+    )
+    output = subprocess.check_output([sys.executable, "-c", script], text=True)
+    assert output == "the tracer of its set-up's reads has exited\n"
+
+
+@pytest.mark.parametrize("is_connected_by_import", [False, True])
+def test_read_from_a_server_is_reported(tmp_path, is_connected_by_import):
+    family = socket.AF_INET if is_connected_by_import else socket.AF_UNIX
+    address = ("127.0.0.1", 0) if is_connected_by_import else f"\0stepmark-test-{os.getpid()}"
+    with socket.create_server(address, family=family) as server:
+        threading.Thread(target=lambda: server.accept()[0].close(), daemon=True).start()
+        connect = f"s = socket.socket({family:d}); s.connect({server.getsockname()!r}); "
+        imported, setup = (connect, "") if is_connected_by_import else ("", connect)
+        assert COMPARISON_ERROR in run_setup(tmp_path, f"{setup}s.recv(1)", "true", imported)
+
+
 def test_change_of_a_download_is_reported(tmp_path):
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
     with http.server.HTTPServer(("127.0.0.1", 0), handler) as server:
@@ -171,4 +222,4 @@ def test_change_of_a_download_is_reported(tmp_path):
             f"connection = http.client.HTTPConnection(*{server.server_address})\n"
             "connection.request('GET', '/data/table'); connection.getresponse().read()"
         )
-        assert run_setup(tmp_path, setup, APPEND, "import http.client")
+        assert COMPARISON_ERROR in run_setup(tmp_path, setup, APPEND, "import http.client")
