@@ -25,7 +25,7 @@ releases the GIL. The ranges are of three alternating runs on 32 cores with a lo
 own datasets are no longer read ahead, which replaces the lock and loses the overlap.
 
 **A wrong guess** was that the detection of global draws and the tokenizer's lock could go too. Stored jobs rely on both. So does a
-`GeneratedDataset`, which stays prefetched, and whose function may seed a global generator inside `fork_rng`.
+`GeneratedDataset`, which stayed prefetched [until 0.5.0](bugs/loaders_race_on_file_offset.md), and whose function may seed a global generator inside `fork_rng`.
 
 Two deletions were undone, because each broke a `GeneratedDataset` that 0.4.0 ran exactly with the default `prefetch`:
 

@@ -1,4 +1,4 @@
-Status: limit. A `for` statement or comprehension of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
+Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, a comprehension that calls a function, and a pool that iterates in another thread, are not detected.
 
 # `list(worker.steps(state, range(n)))` finished the job with the initial state
 
@@ -16,3 +16,10 @@ Status: limit. A `for` statement or comprehension of the job that reads ahead, a
   `tests/cluster/acceptance/test_errors.py`. The script holds.
 - **Cost.** One traced line in each process that calls `next` itself. A loop with no Python code at all, such as `list(map(c_function, steps))`, is
   refused.
+
+## After 0.5.0
+
+A list, set or dict comprehension whose body calls nothing cannot have applied its batch, and is refused. Refusing every comprehension was
+rejected: `[train(batch) for batch in steps]` is exact.
+
+**Test.** `test_steps_that_a_comprehension_collects_are_refused`.

@@ -29,3 +29,9 @@ They replace the script with Inductor and a kill, which passed once with the fix
 
 **Cost.** One compilation for each shape, or value of a Python number, and an error beyond `recompile_limit`. The refusal wraps the
 private `OutputGraph.call_user_compiler`. If a step first imports PyTorch, only the first setting applies.
+
+## After 0.5.0
+
+The worker's import hook applies all three settings when a step first imports PyTorch. The same hook turns TorchScript's optimizer off.
+
+**Test.** `test_shapes_are_checked_if_a_step_first_imports_pytorch`, in a new process.

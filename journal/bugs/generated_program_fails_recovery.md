@@ -1,4 +1,4 @@
-Status: open in part. A user's edit of such a file during the run is a limit.
+Status: closed, except for a file that is edited after the worker's start and before its first run
 
 # A job that generated and ran a Python file failed after a recovery
 
@@ -11,3 +11,13 @@ Status: open in part. A user's edit of such a file during the run is a limit.
 - **Cost.** A user's edit during the run is accepted, as in 0.3.0. A recovery is still refused if the job's first write
   of an older file follows the newest checkpoint.
 - **Limit.** An edit and a step's write look the same. `test_edit_of_another_programs_file_during_the_run_is_refused` is expected to fail.
+
+## After 0.5.0
+
+The other program now logs the file's CRC and ctime when it runs it. Only a file that is newer than the worker at its first run counts as
+generated. Running any other file again with another content fails the job, whoever changed it. The remedy is to generate it outside the
+target's directory. Comparing every file was rejected, because the manual supports generated programs.
+
+**Tests.** `test_edit_of_another_programs_file_during_the_run_is_refused` and
+`test_program_outside_the_directory_of_the_target_may_be_rewritten`. **Cost.** A job that runs an older file, rewrites it and runs it again
+is refused.

@@ -1,3 +1,5 @@
+Status: closed, except for the libraries of a program that `subprocess` starts
+
 # A resume accepted another version of an installed library
 
 - **Found by** the tester of known issues, a model.
@@ -10,3 +12,9 @@
 - **Cost.** A resume after any upgrade needs `--allow-change dependencies`, also if it cannot affect the result. A worker's first
   snapshot or restore takes 0.15 s more with the 37 libraries that `Trainer`, pandas and scikit-learn load, and later ones 1 ms (measured once).
 - **Limit.** A library that only a library in a child process imports is not seen.
+
+## After 0.5.0
+
+A child of `multiprocessing` logs each library that it imports, so `test_dependency_that_only_a_child_imports_is_compared` passes.
+Fingerprinting every installed distribution was rejected by reasoning: it would refuse resumes for packages that nothing imports. Another
+program may have another interpreter, whose libraries the worker cannot look up at a resume.

@@ -1,4 +1,4 @@
-Status: closed by default. An explicit `prefetch` declares that nothing is shared, and so does a `GeneratedDataset`.
+Status: closed by default. An explicit `prefetch`, or the job's own threads, declare that nothing is shared.
 
 # Two loaders raced on a dataset's file offset
 
@@ -18,3 +18,15 @@ reads from an inner loader, and no lock covers the step's own reads. The lock is
 `GeneratedDataset` is still prefetched.
 
 **Test.** `test_loaders_and_steps_may_share_a_file`.
+
+## After 0.5.0
+
+From version 5 of the input rules, a `GeneratedDataset` also runs in the step's thread, unless the loader has `prefetch`. The benchmark
+passes 8. The dataset's lock is never dropped: after 60 s, the waiting loader raises an error that asks for a dataset for each loader.
+
+**Tests.** `test_generated_dataset_may_share_a_file_with_the_steps` and `test_read_of_a_shared_dataset_may_exceed_the_lock_timeout`.
+`test_two_datasets_may_share_a_file` remains an expected failure: it races in threads of its own, over a file of which Stepmark knows
+nothing.
+
+**Cost.** A slow function no longer overlaps the step by default. A job that holds a lock which another loader's read waits for now fails,
+where it went on without the dataset's lock.

@@ -1,3 +1,5 @@
+Status: closed
+
 # Work under `LOCAL_RANK == 0` ran on only one machine
 
 **Found by** the tester of known issues, a model. Two of three machines read a stale file, and the job exited 0.
@@ -16,3 +18,10 @@ Accelerate's `is_local_main_process` wrong. Copies of the whole environment are 
 program or C code are not seen.
 
 **Tests.** `tests/cluster/acceptance/test_local_rank.py` and `tests/unit/worker/test_rank_variables.py`.
+
+## After 0.5.0
+
+Without the option, the variable's value is `needs --accept-global-local-rank`. A child that parses it fails with that text. A shell script
+that compares it as text with 0 now takes that branch on no machine instead of one.
+
+**Test.** `test_another_program_cannot_read_a_forbidden_local_rank`.

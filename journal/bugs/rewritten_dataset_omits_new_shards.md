@@ -1,4 +1,4 @@
-Status: closed, with a limit: a shard that a step adds to older files looks like another program's, and is ignored.
+Status: closed for new jobs
 
 # A dataset that a step wrote again with more shards omitted the new ones
 
@@ -21,3 +21,14 @@ step on, it is also refused if the launch has recorded its files as the job's ow
 `tests/cluster/acceptance/test_input_rules.py`.
 
 **Cost.** A step that always writes the same names must list them too.
+
+## After 0.5.0
+
+From version 5 of the input rules, a dataset that a step creates is refused if its wildcard matches more files than the launch's list has,
+whoever added them, and also at a URL. A dataset that was created before the loop still ignores added files, as the manual promises.
+
+The loop's boundaries are now those of each phase. So a wildcard over the files that the code between two phases has written is no longer
+refused.
+
+**Tests.** `test_step_may_add_a_shard_to_older_files` and the two after it. **Cost.** One listing for each opening of a dataset that a step
+has created.

@@ -1,3 +1,5 @@
+Status: open for URLs and late machines, where no check is possible
+
 # A shard that only the spares had was left out
 
 **Found by** the tester of known issues, a model. A job of one rank applied 1,500 of 2,000 records, and exited 0.
@@ -22,3 +24,7 @@ set the endpoint. With its own defaults it would query another store.
 
 **Cost.** The first opening waits for the other machines' import and listing, for at most two failure timeouts. A silent
 machine delays only one dataset of a generation. Not measured.
+
+## After 0.5.0
+
+The names of up to 131,072 files are now compared, instead of 16,384, which covers the main job's 20,000. A probe then has up to 512 KiB.

@@ -1,4 +1,4 @@
-Status: open in part, as a limit. The contents of files that the dataset reads on demand, most of a large mapped array, and in a recovery any mapped array, are not compared.
+Status: open in part, as a limit. Files that no variable names, most bytes of large files, and arrays shorter than the dataset are not compared.
 
 # A `TorchLoader` resumed on rewritten data
 
@@ -28,3 +28,14 @@ machine and with the files in the page cache. The time of a snapshot is unchange
 | DataFrame of 1 GB, 125 columns | 0.13 | 1.51 |
 | Mapped Hugging Face dataset, 1 GB of text | 0.01 | 0.89 |
 | Mapped Hugging Face dataset, 1 GB of tokens | 0.01 | 0.37 |
+
+## After 0.5.0
+
+A launch also compares the files that a variable names by a path or a list of paths: up to 256 for each variable, by their sizes and a
+sample of 16 MiB in all (`named_files.py`). Like a mapped array, a file that changes during the run is dropped, and a recovery compares
+none. Dicts and lists of the job's own objects are compared like other lists. Reading all named files was rejected by reasoning, since it
+takes an epoch's reads at each start.
+
+**Test.** The cases `file`, `files`, `dict` and `objects` of `test_change_of_records_that_are_not_read_again_is_refused`. **Cost.** Each
+process reads up to 16 MiB more, and each snapshot makes up to 256 `stat` calls for each such variable. A named file that the set-up writes
+with other bytes each time refuses a new launch until it is listed in `process_local`.

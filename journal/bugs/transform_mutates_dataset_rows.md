@@ -1,4 +1,4 @@
-Status: closed, with a limit: a step may still modify records that the dataset keeps.
+Status: closed for new jobs
 
 # A transform that updated its record changed a dataset in memory
 
@@ -20,3 +20,12 @@ object's digest. Read-only views were rejected, because they would refuse correc
 **Tests.** `tests/unit/data/test_shared_objects.py`, with the limit's expected failure.
 
 **Cost.** 5 ms for 64 images of 192 KiB; see [the decision](../user-code-thread.md). The two digests of other objects were not measured.
+
+## After 0.5.0
+
+From version 5 of the input rules, a step without a transform gets the same copies. Any other object may be modified, because a fresh image
+or a record's own class often is. Such an object is remembered by a weak reference, and the job fails by name only if the dataset returns it
+again. So every run that finishes has seen the original records. An object without weak references is not followed.
+
+**Tests.** `test_step_gets_the_original_record_in_each_epoch` and the two after it. **Cost.** One copy of each batch, and two more digests
+of other objects.

@@ -11,6 +11,7 @@ from stepmark.bench import timing, workload
 from stepmark.bench.arrays import StateArrays
 from stepmark.bench.spec import JobSpec, parse_spec
 from stepmark.data.layout import divide_up
+from stepmark.data.prefetch import DEFAULT_DEPTH
 
 GATE_POLL_SECONDS = 0.01
 PROCESS_LOCAL = ("end_time", "generation", "pattern", "restore_time")
@@ -104,6 +105,7 @@ def create_loader(spec: JobSpec, world_size: int) -> Loader:
         spec.batch_size,
         spec.seed,
         epochs=divide_up(skip_steps + spec.steps, workload.count_epoch_steps(spec, world_size)),
+        prefetch=DEFAULT_DEPTH,
         skip_steps=skip_steps,
         skip_world_size=world_size,
         max_steps=spec.steps,

@@ -20,7 +20,7 @@ from stepmark.data.order.streams import (
     remove_skipped,
 )
 from stepmark.data.prefetch import DEFAULT_DEPTH, Prefetcher
-from stepmark.data.record_copies import call_with_copy
+from stepmark.data.record_copies import StepCopies, call_with_copy
 from stepmark.data.rules import get_rules_version
 from stepmark.data.source import UNKNOWN_STEP_COUNT
 from stepmark.data.tokenizer_lock import synchronize_tokenizers
@@ -89,6 +89,10 @@ class BatchReader:
         self._watched_names = GENERATOR_NAMES if has_user_code else _NO_NAMES
         self._changed_names = GENERATOR_NAMES if start.is_synchronous else _NO_NAMES
         """Generators that are checked for each call of user code, instead of once per batch."""
+        self._copies = StepCopies()
+        self._needs_copies = (
+            source.has_user_code and schedule.transform is None and get_rules_version() >= 5
+        )
         self._requested_step = start.step
         self._request_event = threading.Event()
         stream, cancelled = self._create_stream()
@@ -104,7 +108,10 @@ class BatchReader:
             self._request_event.set()
         item = self._fetch_item()
         epoch = self._agree_on_progress(item.epoch, item.is_last)
-        return Batch(self.next_step - 1, epoch, item.chunk[0], item.chunk[2])
+        ids, _, records = item.chunk
+        if self._needs_copies:
+            records = self._copies.copy_records(records)
+        return Batch(self.next_step - 1, epoch, ids, records)
 
     def get_cursor(self) -> Cursor:
         schedule, start = self._schedule, self._start
@@ -122,6 +129,7 @@ class BatchReader:
 
     def close(self) -> None:
         """Stop prefetching, and release the window and the prefetched batches."""
+        self._copies.end_step()
         self._cancelled.set()
         self._request_event.set()
         self.prefetcher.close()

@@ -1,6 +1,5 @@
 """Datasets whose records come from a function of their ids."""
 
-import logging
 import os
 import threading
 import weakref
@@ -26,11 +25,10 @@ from stepmark.errors import MismatchError, UsageError
 MAX_RECORD_COUNT = 2**40
 MAX_SHARD_COUNT = 2**22
 _MIN_BLOCK_RECORDS = 1024
-_LOCK_TIMEOUT_SECONDS = 10.0
+_LOCK_TIMEOUT_SECONDS = 60.0
 _LOCK_ATTEMPT_COUNT = 10
 """The timeout is divided into attempts, so that a pause of the process uses up only one."""
 
-logger = logging.getLogger(__name__)
 _generated_datasets = weakref.WeakValueDictionary[int, "GeneratedDataset"]()
 
 
@@ -155,7 +153,6 @@ class _SharedReader:
         self._dataset = dataset
         self._lock = threading.RLock()
         self._process_id = os.getpid()
-        self._has_timed_out = False
 
     def read_records(self, ids: IntArray) -> Any:
         is_locked = self._acquire_lock()
@@ -167,19 +164,15 @@ class _SharedReader:
 
     def _acquire_lock(self) -> bool:
         """The owner thread may be absent after a fork, or blocked on a lock of the caller."""
-        if self._has_timed_out or os.getpid() != self._process_id:
+        if os.getpid() != self._process_id:
             return False
         timeout = _LOCK_TIMEOUT_SECONDS / _LOCK_ATTEMPT_COUNT
         if any(self._lock.acquire(timeout=timeout) for _ in range(_LOCK_ATTEMPT_COUNT)):
             return True
-        self._has_timed_out = True
-        logger.warning(
-            "a loader has waited %g s for another loader's call of %s.read_records, so their calls "
-            "now run concurrently. Unless it is thread-safe, create a dataset for each loader.",
-            _LOCK_TIMEOUT_SECONDS,
-            type(self._dataset).__name__,
+        raise UsageError(
+            f"a loader has waited {_LOCK_TIMEOUT_SECONDS:g} s for another loader's call of "
+            f"{type(self._dataset).__name__}.read_records; create a dataset for each loader"
         )
-        return False
 
 
 _shared_readers = weakref.WeakValueDictionary[tuple[int, int], _SharedReader]()

@@ -57,9 +57,9 @@ class Loader:
         seed: Keys the shuffle and the transform's generator.
         epochs: Passes over the dataset. None repeats it until `max_steps` or worker.finish().
         prefetch: Batches that a background thread keeps ready; 0 reads in the calling thread. By
-            default, only the built-in datasets are read ahead. A positive number also moves
-            `transform`, `tokenize` and your own dataset to that thread, so they must share no
-            mutable object with the steps or with another loader.
+            default, only file datasets are read ahead. A positive number also moves `transform`,
+            `tokenize`, a GeneratedDataset's function and your own dataset to that thread, so they
+            must share no mutable object with the steps or with another loader.
         shuffle: If False, each rank or stream reads ascending ids, from its own ranges.
         transform: Called as transform(record, rng), where `rng` is keyed by (seed, epoch, record
             id). `Batch.records` is then the list of its results.
@@ -296,6 +296,13 @@ class Loader:
         if self._batch is not None:
             self._batch.invalidate()
             self._batch = None
+
+
+def get_packed_epochs(source: object) -> str:
+    """Return a Loader's `epochs` if its step count does not reflect it, or else an empty string."""
+    if isinstance(source, Loader) and isinstance(source._dataset, PackedDataset):
+        return str(source._epochs)
+    return ""
 
 
 def _check_optional_count(name: str, value: int | None) -> int | None:

@@ -50,7 +50,8 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
         used_versions.add(settings.context.sampler_version)
     if layout.record_count == 0:
         raise DataError(f"the dataset has no records ({layout.fingerprint})")
-    is_pure = not is_user_code or type(dataset) is GeneratedDataset
+    # A stored job keeps its thread, whose settings, such as autocast, may decide its bits.
+    is_pure = not is_user_code or (type(dataset) is GeneratedDataset and get_rules_version() < 5)
     return EpochSource(layout, settings, is_user_code, is_pure)
 
 

@@ -1,10 +1,11 @@
-"""Keeps a transform or tokenizer from modifying the records of a user's dataset.
+"""Keeps a transform, a tokenizer or a step from modifying the records of a user's dataset.
 
 A dataset in memory would return the modified record in the next epoch, but not after a resume.
 """
 
 import copy
 import dataclasses
+import weakref
 from collections import UserDict
 from collections.abc import Callable
 from types import NoneType, SimpleNamespace
@@ -35,6 +36,42 @@ def call_with_copy(function: Callable[..., Any], record: Any, *arguments: Any) -
                 "copy instead, such as copy.deepcopy(record)."
             )
     return result
+
+
+_modified_objects = weakref.WeakValueDictionary[int, object]()
+"""By id, the uncopied objects that a step has modified. Most are gone once that step ends."""
+
+
+class StepCopies:
+    """Gives each step a copy of the containers and arrays of its batch.
+
+    A step may modify any other object, unless the dataset returns that object again.
+    """
+
+    def __init__(self) -> None:
+        self._digests: list[tuple[weakref.ref[object], int]] = []
+        """Of the uncopied objects of the last batch."""
+
+    def copy_records(self, records: Any) -> Any:
+        self.end_step()
+        uncopied: list[object] = []
+        records = _copy_value(records, {}, uncopied)
+        for value in uncopied:
+            if id(value) in _modified_objects:
+                raise UsageError(
+                    f"a step has modified a {type(value).__name__} that read_records has now "
+                    "returned again, so a resume would lose that write. Modify a copy instead, "
+                    "such as copy.deepcopy(record)."
+                )
+            if type(value).__weakrefoffset__:
+                self._digests.append((weakref.ref(value), compute_value_digest(value)))
+        return records
+
+    def end_step(self) -> None:
+        for reference, digest in self._digests:
+            if (value := reference()) is not None and compute_value_digest(value) != digest:
+                _modified_objects[id(value)] = value
+        self._digests = []
 
 
 def _copy_value(value: Any, copies: dict[int, Any], uncopied: list[object]) -> Any:

@@ -32,6 +32,7 @@ class PhaseRecord(msgspec.Struct):
         variables: The digests of those that the code since the previous phase bound or changed.
         step_locals: The locals that only its steps have bound.
         snapshot: The bytes of its final state and cursor as an array. None until it has ended.
+        packed_epochs: The result of get_packed_epochs. Release 0.5.0 stored none.
     """
 
     first_step: int
@@ -41,6 +42,7 @@ class PhaseRecord(msgspec.Struct):
     variables: dict[str, int | None]
     step_locals: list[str] = []
     snapshot: Any = None
+    packed_epochs: str = ""
 
 
 def read_restored_part(session: Session) -> memoryview:
@@ -99,7 +101,11 @@ class Phases:
             )
 
     def begin_phase(
-        self, state: LoopState, input_fingerprint: Mapping[str, str], step_count: int
+        self,
+        state: LoopState,
+        input_fingerprint: Mapping[str, str],
+        step_count: int,
+        packed_epochs: str,
     ) -> None:
         """Call it before the restore."""
         ended_state, self._ended_state = self._ended_state, None
@@ -108,14 +114,20 @@ class Phases:
         self._current = PhaseRecord(
             self.get_first_step(), dict(input_fingerprint), step_count, state.program, variables
         )
-        if saved and self.is_skipped and saved.step_count != step_count:
-            raise MismatchError(
-                f"phase {len(self.finished)} has ended at step {self.get_end_step()}, so its step "
-                f"count cannot change from {saved.step_count} to {step_count}. Restore the "
-                "loader's arguments, or roll back to a checkpoint before that step"
-            )
+        self._current.packed_epochs = packed_epochs
+        if saved and self.is_skipped:
+            self._check_length("step count", saved.step_count, step_count)
+            self._check_length("epochs", saved.packed_epochs or packed_epochs, packed_epochs)
         if saved and saved.program == state.program:
             state.lost_names += {name for name, _ in saved.variables.items() ^ variables.items()}
+
+    def _check_length(self, name: str, saved: object, current: object) -> None:
+        if saved != current:
+            raise MismatchError(
+                f"phase {len(self.finished)} has ended at step {self.get_end_step()}, so its "
+                f"{name} cannot change from {saved} to {current}. Restore the loader's "
+                "arguments, or roll back to a checkpoint before that step"
+            )
 
     def end_phase(self, state: LoopState, cursor: object) -> None:
         """A collective. Afterwards, the job's variables are as a resume would find them."""

@@ -62,6 +62,7 @@ class Program:
         self._imports: dict[str, Import] = {}
         """Of this process and its children."""
         self._imports_by_path: dict[tuple[str, str], Import] = {}
+        self._program_checksums: dict[str, int] = {}
         self._saved_imports: dict[str, Import] = {}
         """Of the rank's earlier processes."""
 
@@ -90,12 +91,10 @@ class Program:
         *lines, unfinished_line = data.split(b"\n")
         self._log.seek(-len(unfinished_line), os.SEEK_CUR)
         for key, *fields in map(json.loads, lines):
-            actual = Import(*fields)
             if not key:
-                entry = user_code.describe_program_file(fields[1])
-                if entry and (entry[0] not in self._imports or entry[1].fingerprint == GENERATED):
-                    self._imports[entry[0]] = entry[1]
+                self._add_program_run(user_code.ProgramRun(*fields))
                 continue
+            actual = Import(*fields)
             self._imports.setdefault(key, actual)
             if key.startswith(LIBRARY_PREFIX):
                 continue  # A child may have another sys.path, and so predict another version.
@@ -106,6 +105,21 @@ class Program:
                     "so a resume could not repeat these steps; restore it and resume"
                 )
         self._compare_imports(self._imports)
+
+    def _add_program_run(self, run: user_code.ProgramRun) -> None:
+        if not (entry := run.describe_file()):
+            return
+        key, actual = entry
+        if key not in self._imports and run.is_newer_than_process():
+            actual = actual._replace(fingerprint=GENERATED)
+        if self._imports.setdefault(key, actual).fingerprint == GENERATED:
+            return
+        if self._program_checksums.setdefault(key, run.checksum) != run.checksum:
+            raise MismatchError(
+                f"{actual.get_path()} has changed while the job was running, and has been run "
+                "again, so a resume could not repeat these steps; restore it and resume. If the "
+                "job generates it, write it outside the target's directory"
+            )
 
     def _log_dependencies(self) -> None:
         names = set(sys.modules) - self._known_modules

@@ -20,6 +20,7 @@ _CONSTANTS = {"GROUP_RANK": "0", "GROUP_WORLD_SIZE": "1", "ROLE_NAME": "default"
 _RENDEZVOUS_NAMES = ("MASTER_ADDR", "MASTER_PORT")
 _DEFERRED_RANK = "unassigned"
 """Native code that parses it fails, where it would take a default for a missing variable."""
+_FORBIDDEN_RANK = "needs --accept-global-local-rank"
 _PROGRAM_EVENTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"))
 _GROUP_ADVICE = (
     "in the job's function, call stepmark.integrations.torch.init_process_group(worker) in place "
@@ -65,7 +66,9 @@ def forbid_local_rank_reads() -> None:
 
     Call it in a job on many machines, where no value suits both of the variable's uses. A copy of
     the whole environment is no such read: it uses the key object that the iteration has returned.
+    That copy, other programs and native code get a value that is no number.
     """
+    os.environ["LOCAL_RANK"] = _FORBIDDEN_RANK
     environment_class: Any = type(os.environ)
     iterated_key = "local_rank".upper()  # Not interned, unlike a literal.
 
@@ -97,14 +100,20 @@ def _is_called_by_job() -> bool:
 
 def set_rank(rank: int, is_distributed: bool) -> None:
     """Libraries require a process group if LOCAL_RANK is set, which a single worker may lack."""
-    os.environ.update(dict.fromkeys(_RANK_NAMES, str(rank)))
+    _set_rank_variables(str(rank))
     if not is_distributed:
         del os.environ["LOCAL_RANK"]
 
 
+def _set_rank_variables(value: str) -> None:
+    for name in _RANK_NAMES:
+        if os.environb.get(name.encode()) != _FORBIDDEN_RANK.encode():
+            os.environ[name] = value
+
+
 def defer_rank(wait_for_rank: Callable[[], object]) -> None:
     """Make each read of a rank's value call wait_for_rank, until resolve_deferred_rank."""
-    os.environ.update(dict.fromkeys(_RANK_NAMES, _DEFERRED_RANK))
+    _set_rank_variables(_DEFERRED_RANK)
     environment_class: Any = type(os.environ)
 
     class DeferredRankEnvironment(environment_class):  # type: ignore[misc]

@@ -32,6 +32,7 @@ class ConsumerTrace:
         is_main_thread = threading.current_thread() is threading.main_thread()
         is_possible = is_main_thread and sys.gettrace() is None
         self._is_tracing = is_possible and not any(map(_is_in_for_statement, self._frames[:1]))
+        self._is_collecting = any(map(_is_collecting_comprehension, self._frames[:1]))
         if not self._is_tracing:
             self._frames.clear()
             return
@@ -45,7 +46,7 @@ class ConsumerTrace:
         self._remove_trace_functions()
         while self._frames:
             read_locals(self._frames.pop())  # It frees the copy of the locals that an event makes.
-        return was_tracing
+        return was_tracing or self._is_collecting
 
     def _remove_trace_functions(self) -> None:
         if self._is_tracing:
@@ -63,6 +64,18 @@ def _is_in_for_statement(frame: FrameType) -> bool:
     """An ordinary loop is not traced: before Python 3.13, that would keep its locals alive."""
     operations = frame.f_code.co_code[frame.f_lasti :: -2]
     return dis.opname[next(filter(None, operations))] in ("FOR_ITER", "SEND")  # 0 is a cache entry.
+
+
+def _is_collecting_comprehension(frame: FrameType) -> bool:
+    """Whether the frame iterates in a list, set or dict comprehension that calls nothing."""
+    instructions = list(dis.get_instructions(frame.f_code))
+    loop = [each for each in instructions if each.offset <= frame.f_lasti][-1]
+    if loop.opname != "FOR_ITER":
+        return False
+    body = [each.opname for each in instructions if loop.offset < each.offset < loop.argval]
+    operations = [name for name in body if name not in ("JUMP_BACKWARD", "EXTENDED_ARG")]
+    is_comprehension = operations[-1] in ("LIST_APPEND", "SET_ADD", "MAP_ADD")
+    return is_comprehension and not any(name.startswith("CALL") for name in operations)
 
 
 def _can_apply_batch(frame: FrameType) -> bool:

@@ -15,7 +15,7 @@ import msgspec
 
 from stepmark.data.batch import Batch
 from stepmark.data.index.written_files import record_loop_boundary
-from stepmark.data.loader import Loader
+from stepmark.data.loader import Loader, get_packed_epochs
 from stepmark.data.resizing import PHASES_SETTING, check_resizable
 from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import UNKNOWN_STEP_COUNT, BatchSource, EndOfInput
@@ -27,6 +27,7 @@ from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.codec.generators import get_global_states, set_global_states
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
+from stepmark.worker.compiled_code import check_compilations, clear_compiled_code
 from stepmark.worker.input_changes import check_input
 from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.lost_variables import check_lost_variables
@@ -73,7 +74,8 @@ class StepLoop(Generic[BatchT]):
         self._unread_batch: weakref.ref[Batch] | None = None
         assignment = session.assignment
         if assignment.saved_world_size:
-            check_resizable(assignment.input_fingerprint, assignment.world_size)
+            phases_entry = {} if self.is_last_phase else {PHASES_SETTING: "several"}
+            check_resizable(assignment.input_fingerprint | phases_entry, assignment.world_size)
         self._phases: Phases = previous._phases if previous else Phases(session)
         self._replay: ReplayCheck = (
             previous._replay if previous else ReplayCheck(session, state, self._unverified_keys)
@@ -85,7 +87,7 @@ class StepLoop(Generic[BatchT]):
         self._is_skipped, self._is_restored = phases.is_skipped, phases.is_restored
         session.cleanup.callback(source.close)
         fingerprint = self._open_later_source() if previous else self._open_first_source()
-        phases.begin_phase(state, fingerprint, source.get_step_count())
+        phases.begin_phase(state, fingerprint, source.get_step_count(), get_packed_epochs(source))
         self._snapshots = Snapshots(session, state, phases)
         rules = ReshardingRules(options.replicated_keys, options.reshard)
         self._start_source(self._snapshots.restore_checkpoint(rules))
@@ -148,6 +150,7 @@ class StepLoop(Generic[BatchT]):
         if session.step_observer:
             session.step_observer.end_step(session)
         self.in_step = False
+        check_compilations()
         session.finiteness.end_step()
         self._state.check_first_step()
         reshard_modules()
@@ -185,6 +188,7 @@ class StepLoop(Generic[BatchT]):
             session.set_activity("starting")  # The code before the next loop is set-up.
             self._snapshots.copier.close()
             self._phases.end_phase(self._state, self._source.get_cursor())
+            clear_compiled_code()
             machine.finish_called = False
         elif self._phases.finished and not self.step:
             raise UsageError(
@@ -196,8 +200,8 @@ class StepLoop(Generic[BatchT]):
                 final_snapshot.add_changed_weights()
             self._execute_actions(machine.commit_final_checkpoint())
             self._snapshots.final_snapshot = None
-            record_loop_boundary()
             session.set_activity("finishing")
+        record_loop_boundary()
         self._source.close()
         self.is_closed = True
 
@@ -253,7 +257,7 @@ class StepLoop(Generic[BatchT]):
         is_first_phase = not self._phases.finished
         if is_first_phase:
             session.cleanup.enter_context(disable_persistent_workers())
-            record_loop_boundary()
+        record_loop_boundary()
         if is_first_phase or self._is_restored:
             session.machine.start_stepping(len(self._replay.reference_steps))
         elif not self.is_at_end():

@@ -10,6 +10,7 @@ import py_compile
 import runpy
 import sys
 import time
+import zlib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
@@ -38,7 +39,7 @@ LIBRARIES = ("numpy", "scipy", "torch", "jax")
 DEPENDENCY_PREFIX = "dependency:"
 """Of the key of a loaded library that no file of the job imports."""
 GENERATED = "generated"
-"""Replaces the digest of another program's file once it has changed while a worker was running."""
+"""Replaces the digest of another program's file that was newer than the worker at its first run."""
 _START_TIME = time.time()
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 _INITIAL_DIRECTORY = Path.cwd()
@@ -49,6 +50,7 @@ _imported_digests: dict[Path, str] = {}
 """Of each source file of the job, when it was imported."""
 _library_versions: dict[str, str] = {}
 """By key, of the libraries that the job's files import in this process."""
+_import_callbacks: dict[str, list[Callable[[], object]]] = {}
 _searched_files: set[Path] = set()
 """Those of them that an import statement finds, unlike a file that is loaded by its path."""
 
@@ -97,7 +99,7 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
 def _log_started_programs() -> None:
     """Log the files below the job's directory that other Python programs or runpy execute.
 
-    Such an entry has an empty key, and the path in hexadecimal. See describe_program_file.
+    Such an entry has an empty key, and the fields of ProgramRun.
     """
     os.environ["STEPMARK_JOB_DIRECTORY"] = directory = os.path.join(
         _get_job_directory().resolve(), ""
@@ -109,22 +111,35 @@ def _log_started_programs() -> None:
     @functools.wraps(run_path)
     def log_and_run_path(path_name: str, *args: Any, **options: Any) -> dict[str, Any]:
         if (path := os.path.abspath(path_name)).startswith(directory):
-            _log_import("", None, os.fsencode(path).hex())
+            with suppress(OSError):  # A directory has a __main__.py, which the import hook logs.
+                checksum = zlib.crc32(Path(path).read_bytes())
+                _log_import("", os.fsencode(path).hex(), checksum, os.stat(path).st_ctime)
         return run_path(path_name, *args, **options)
 
     runpy.run_path = log_and_run_path
 
 
-def describe_program_file(encoded_path: str) -> tuple[str, Import] | None:
-    """Return the key and the digest, unless the file is a library's or has been deleted."""
-    path = Path(os.fsdecode(bytes.fromhex(encoded_path)))
-    relative_path = os.path.relpath(path, _get_job_directory().resolve())
-    with suppress(OSError):
-        if _is_job_code("", str(path)):
-            is_new = path.stat().st_ctime > _START_TIME
-            digest = GENERATED if is_new else xxhash.xxh3_64_hexdigest(path.read_bytes())
-            return f"./{relative_path}", Import(digest, relative_path)
-    return None
+class ProgramRun(NamedTuple):
+    """A file as another program or runpy has executed it."""
+
+    hexadecimal_path: str
+    checksum: int
+    change_time: float
+
+    def describe_file(self) -> tuple[str, Import] | None:
+        """Return the key and the digest, unless the file is a library's or has been deleted."""
+        path = Path(os.fsdecode(bytes.fromhex(self.hexadecimal_path)))
+        relative_path = os.path.relpath(path, _get_job_directory().resolve())
+        with suppress(OSError):
+            if _is_job_code("", str(path)):
+                content, digest = path.read_bytes(), f"CRC {self.checksum}"  # If it has changed.
+                if zlib.crc32(content) == self.checksum:
+                    digest = xxhash.xxh3_64_hexdigest(content)
+                return f"./{relative_path}", Import(digest, relative_path)
+        return None
+
+    def is_newer_than_process(self) -> bool:
+        return self.change_time > _START_TIME
 
 
 def prepare_child_process() -> None:
@@ -200,6 +215,10 @@ def install_import_hook() -> None:
         exec_module(self, module)
         if self.name in _job_files:  # Only now, because the file may have extended sys.path.
             _log_libraries(self)
+        if not _get_log_path().startswith(f"/proc/{os.getpid()}/"):
+            log_dependencies([self.name])  # The worker itself searches sys.modules.
+        for callback in _import_callbacks.pop(self.name, ()):
+            callback()
         for observer in list(import_observers) if self.name in _job_files else ():
             observer.record_import(module)
 
@@ -207,6 +226,15 @@ def install_import_hook() -> None:
     SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]
     for loader_type in (zipimporter, SourcelessFileLoader):
         _log_loader_imports(loader_type)
+
+
+def call_after_import(module_name: str, callback: Callable[[], object]) -> None:
+    """Call it now if the module has been imported."""
+    if module_name in sys.modules:
+        callback()
+    else:
+        install_import_hook()
+        _import_callbacks.setdefault(module_name, []).append(callback)
 
 
 def _log_libraries(loader: SourceFileLoader) -> None:
@@ -283,10 +311,10 @@ def _get_log_path() -> str:
     return os.environ.get(IMPORT_LOG_VARIABLE, os.devnull)
 
 
-def _log_import(key: str, fingerprint: str | None, relative_path: str) -> None:
+def _log_import(key: str, *fields: object) -> None:
     # A child process may outlive the worker and its log.
     with suppress(FileNotFoundError), open(_get_log_path(), "a") as log:
-        log.write(json.dumps([key, fingerprint, relative_path]) + "\n")
+        log.write(json.dumps([key, *fields]) + "\n")
 
 
 def predict_import(key: str, saved: Import) -> Import:

@@ -20,6 +20,7 @@ from stepmark.state.resharding.request import ReshardFunctions
 from stepmark.state.torch.sharding import reshard_modules
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import find_calling_module
+from stepmark.worker.compiled_code import require_static_shapes
 from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
 from stepmark.worker.metric_values import convert_metrics
@@ -32,7 +33,6 @@ from stepmark.worker.torch_settings import (
     copy_with_strides,
     disable_script_optimizer,
     get_dense_strides,
-    require_static_shapes,
 )
 from stepmark.worker.user_code import is_job_module
 

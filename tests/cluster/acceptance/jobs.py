@@ -75,6 +75,7 @@ def create_loader():
         dataset,
         batch_size=SETTINGS.get("batch_size", 4),
         seed=SETTINGS.get("seed", 7),
+        prefetch=8,
         epochs=SETTINGS.get("epochs", 3),
     )
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
+import stepmark
 from stepmark.worker.worker import get_session
 
 
@@ -70,3 +71,15 @@ def misuse_phases(worker):
     rate = os.getpid()  # noqa: F841
     for _ in worker.steps({}, range(0 if case == "empty last phase" else 2)):
         pass
+
+
+def pack_in_phases(worker):
+    settings = json.loads(sys.argv[1])
+    documents = stepmark.GeneratedDataset(lambda ids: [[1]] * len(ids), record_count=4, version="1")
+    packed = stepmark.PackedDataset(documents, 1, pad_token=0)
+    loader = stepmark.Loader(packed, global_batch_size=2, epochs=settings["epochs"])
+    for batch in worker.steps({}, loader, last_phase=settings["is_last"]):
+        assert len(batch.records)
+    if not settings["is_last"]:
+        for _ in worker.steps({}, range(2)):
+            pass

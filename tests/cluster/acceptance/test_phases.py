@@ -102,6 +102,17 @@ def test_other_value_between_phases_refuses_the_resume(cluster):
     assert 'process_local=["rate"]' in cluster.read_log()
 
 
+def test_resize_with_an_appended_phase_and_more_epochs_of_a_finished_one_are_refused(cluster):
+    options = {"workers": 1, "allow_change": ["args", "phases", "workers"]}
+    run_job(cluster, "pack_in_phases", {"epochs": 1, "is_last": True}, workers=1)
+    settings = {"epochs": 1, "is_last": False}
+    run_job(cluster, "pack_in_phases", settings, **options | {"workers": 2}, exit_code=1)
+    assert "cannot be divided between 2 workers" in cluster.read_log()
+    run_job(cluster, "pack_in_phases", settings, **options)
+    run_job(cluster, "pack_in_phases", settings | {"epochs": 3}, **options, exit_code=1)
+    assert "epochs cannot change from 1 to 3" in cluster.read_log()
+
+
 @pytest.mark.xfail(strict=True, raises=MismatchError, reason="a known issue: phases fix the count")
 def test_job_with_phases_is_resizable():
     check_resizable({"dataset": "range(0, ..., 1)", PHASES_SETTING: "several"}, 2)

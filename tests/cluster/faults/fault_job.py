@@ -64,7 +64,7 @@ def train(worker):
     dataset = stepmark.GeneratedDataset(
         lambda ids: ids, record_count=settings.step_count * worker.world_size
     )
-    for batch in worker.steps(state, stepmark.Loader(dataset, batch_size=1, seed=1)):
+    for batch in worker.steps(state, stepmark.Loader(dataset, batch_size=1, seed=1, prefetch=8)):
         is_slow = worker.rank in settings.slow_ranks and batch.step in settings.slow_steps
         time.sleep(settings.slow_seconds if is_slow else settings.step_seconds)
         hang_if_requested(settings, worker.rank)

@@ -39,6 +39,19 @@ class FileRecords(Records):
         return int(np.load(self.values)[index])
 
 
+class ShardRecords(Records):
+    def __getitem__(self, index):
+        return int(np.load(self.values[0][0])[index])
+
+
+class Record:
+    def __init__(self, value):
+        self.value = value
+
+    def __int__(self):
+        return self.value
+
+
 @pytest.fixture
 def save_file(tmp_path):
     def save_ids(ids):
@@ -49,21 +62,18 @@ def save_file(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "kind",
-    [
-        *("array", "list", "tensor", "mapping", "sample"),
-        pytest.param(
-            "file",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="a known issue"
-            ),
-        ),
-    ],
+    "kind", ["array", "list", "tensor", "mapping", "sample", "file", "files", "dict", "objects"]
 )
 def test_change_of_records_that_are_not_read_again_is_refused(save_file, monkeypatch, kind):
     def create_options(ids):
         if kind == "file":
             return {"dataset": FileRecords(save_file(ids))}
+        if kind == "files":
+            return {"dataset": ShardRecords([(str(save_file(ids)), "label")])}
+        if kind == "objects":
+            return {"dataset": Records(list(map(Record, ids.tolist())))}
+        if kind == "dict":
+            return {"dataset": Records(dict(enumerate(ids.tolist())))}
         convert = {"array": np.array, "list": np.ndarray.tolist, "tensor": torch.tensor}.get(kind)
         values = convert(ids) if convert else np.load(save_file(ids), mmap_mode="r")
         return {"dataset": Records(values)}
@@ -111,6 +121,14 @@ def test_recovery_accepts_a_mapped_file_that_a_later_step_has_written(save_file)
     snapshot = take_snapshot_at(create_options(IDS), 5)
     run = Run(create_options(EDITED_IDS), 5, snapshot, is_own_checkpoint=True)
     assert run.read_until(25)[-1][0] == [49, 48]
+
+
+def test_files_may_move_and_the_loop_may_write_one_that_the_dataset_names(save_file, tmp_path):
+    (log := tmp_path / "log").write_text("")
+    run = Run({"dataset": FileRecords(path := save_file(IDS), log=log)})
+    run.read_until(5, lambda step: log.write_text(str(step)))
+    dataset = FileRecords(path.rename(tmp_path / "moved.npy"), log=log)
+    assert Run({"dataset": dataset}, 5, run.snapshot).read_until(6)[0][0] == [10, 11]
 
 
 def test_file_descriptors_may_differ(save_file):

@@ -23,7 +23,7 @@ def wait_for_prefetch(loader, expected_count):
 def test_cursor_excludes_the_prefetched_batches(tmp_path):
     generated = []
     dataset = GeneratedDataset(lambda ids: generated.append(ids), record_count=200)
-    loader = open_loader(dataset, tmp_path)
+    loader = open_loader(dataset, tmp_path, prefetch=8)
     assert loader.get_cursor() is None
     loader.start(0, None)
     for _ in range(3):

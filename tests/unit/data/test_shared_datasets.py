@@ -1,4 +1,4 @@
-"""By default, only built-in datasets are read ahead, so user code may share objects."""
+"""By default, only file datasets are read ahead, so user code may share objects."""
 
 import io
 import multiprocessing
@@ -17,6 +17,7 @@ from stepmark.data import (
     PackedDataset,
     generated,
 )
+from stepmark.errors import UsageError
 from tests.unit.data.support import open_loader, write_jsonl_shards
 
 OVERLAP_TIMEOUT_SECONDS = 1
@@ -55,7 +56,7 @@ def test_loaders_and_steps_may_share_a_file(monkeypatch, rules_version, is_same_
 
 
 @pytest.mark.parametrize("kind", ["transform", "generated", "tokenize"])
-def test_built_in_dataset_is_read_ahead_of_user_code(tmp_path, kind):
+def test_built_in_dataset_is_read_ahead_of_user_code(tmp_path, monkeypatch, kind):
     reading_threads, calling_threads, has_read_ahead = set(), set(), threading.Event()
 
     def record_read(ids):
@@ -80,6 +81,7 @@ def test_built_in_dataset_is_read_ahead_of_user_code(tmp_path, kind):
         {"transform": get_tokens},
     )
     if kind == "generated":
+        monkeypatch.setenv("STEPMARK_RULES_VERSION", "4")  # A stored job keeps its thread.
         dataset = GeneratedDataset(record_read, record_count=2000)
     elif kind == "tokenize":
         dataset, options = PackedDataset(dataset, 1, get_tokens, pad_token=0), {}
@@ -92,6 +94,14 @@ def test_built_in_dataset_is_read_ahead_of_user_code(tmp_path, kind):
     [thread] = reading_threads
     thread.join(60)
     assert not thread.is_alive()
+
+
+def test_generated_dataset_may_share_a_file_with_the_steps():
+    records = FileRecords(file := io.BytesIO(bytes(range(8))))
+    for batch in Loader(GeneratedDataset(records.read_records, record_count=8), 2, shuffle=False):
+        assert batch.records == batch.ids.tolist()
+        time.sleep(0.005)
+        file.seek(7)
 
 
 def read_with_two_loaders(is_same_dataset, overlap_timeout):
@@ -126,10 +136,10 @@ def test_two_datasets_may_share_a_file():
     assert read_with_two_loaders(False, 60) == [[0, 1], [0, 1, 2, 3]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaders_race_on_file_offset")
 def test_read_of_a_shared_dataset_may_exceed_the_lock_timeout(monkeypatch):
     monkeypatch.setattr(generated, "_LOCK_TIMEOUT_SECONDS", 0.1)
-    assert read_with_two_loaders(True, 60) == [[0, 1], [0, 1, 2, 3]]
+    with pytest.raises(UsageError, match="create a dataset for each loader"):
+        read_with_two_loaders(True, 3)
 
 
 def iterate_records(dataset, batch_size, max_steps=1):
@@ -137,7 +147,11 @@ def iterate_records(dataset, batch_size, max_steps=1):
     return (batch.records for batch in loader)
 
 
-def test_caller_may_hold_a_lock_that_the_read_of_another_loader_waits_for(monkeypatch, caplog):
+@pytest.mark.parametrize("is_same_dataset", [False, True])
+def test_caller_may_hold_a_lock_that_the_read_of_another_loader_waits_for(
+    monkeypatch, is_same_dataset
+):
+    """With one dataset, an error ends the deadlock. Its remedy is a dataset for each loader."""
     monkeypatch.setattr(generated, "_LOCK_TIMEOUT_SECONDS", 0.1)
     job_lock, is_reading = threading.RLock(), threading.Event()
 
@@ -147,13 +161,16 @@ def test_caller_may_hold_a_lock_that_the_read_of_another_loader_waits_for(monkey
         job_lock.release()
         return ids.tolist()
 
-    dataset = GeneratedDataset(read_records, record_count=8)
+    dataset, other = (GeneratedDataset(read_records, record_count=8) for _ in range(2))
     with ThreadPoolExecutor(1) as executor, job_lock:
         future = executor.submit(list, iterate_records(dataset, 4))
         assert is_reading.wait(60)
-        assert list(iterate_records(dataset, 2, max_steps=2)) == [[0, 1], [2, 3]]
+        if is_same_dataset:
+            with pytest.raises(UsageError, match=r"GeneratedDataset\.read_records"):
+                list(iterate_records(dataset, 2))
+        else:
+            assert list(iterate_records(other, 2, max_steps=2)) == [[0, 1], [2, 3]]
     assert future.result() == [[0, 1, 2, 3]]
-    assert caplog.text.count("GeneratedDataset.read_records") == 1
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

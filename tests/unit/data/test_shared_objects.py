@@ -164,8 +164,25 @@ def test_tokenize_gets_the_original_record_in_each_epoch():
     assert batches == [[[1, 0, 2, 0] * 2]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transform_mutates_dataset_rows")
 def test_step_gets_the_original_record_in_each_epoch():
     rows = [[0]]
     for batch in Loader(GeneratedDataset(lambda ids: rows, record_count=1), 1, epochs=2):
         assert increment_value(batch.records, None) == 1
+
+
+def test_step_may_modify_another_object_unless_the_dataset_returns_it_again():
+    def increment_in_two_epochs(read_row):
+        dataset = GeneratedDataset(lambda ids: [read_row()], record_count=1)
+        return [increment_value(batch.records[0], None) for batch in Loader(dataset, 1, epochs=2)]
+
+    row = Sample([0])
+    assert increment_in_two_epochs(lambda: copy.deepcopy(row)) == [1, 1]
+    with pytest.raises(UsageError, match=r"step has modified a Sample.*copy\.deepcopy"):
+        increment_in_two_epochs(lambda: row)
+
+
+def test_step_of_a_stored_job_gets_the_objects_of_its_dataset(monkeypatch):
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "4")
+    rows = [[0]]
+    for batch in Loader(GeneratedDataset(lambda ids: rows, record_count=1), 1):
+        assert batch.records[0] is rows[0]

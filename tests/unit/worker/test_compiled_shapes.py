@@ -1,21 +1,28 @@
 """The kernel that torch.compile runs for an input does not depend on the earlier inputs."""
 
+import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from stepmark.worker.torch_settings import COMPILED_SHAPES_NAME, require_static_shapes
+from stepmark.errors import UsageError
+from stepmark.worker.compiled_code import (
+    COMPILED_SHAPES_NAME,
+    check_compilations,
+    clear_compiled_code,
+    require_static_shapes,
+)
 
 torch = pytest.importorskip("torch")
 dynamo = pytest.importorskip("torch._dynamo")
 
 
 @pytest.fixture(autouse=True)
-def restore_dynamo(monkeypatch):
-    graph_class = dynamo.output_graph.OutputGraph
-    monkeypatch.setattr(graph_class, "call_user_compiler", graph_class.call_user_compiler)
+def restore_dynamo():
     with dynamo.config.patch(automatic_dynamic_shapes=True, fail_on_recompile_limit_hit=False):
         yield
+        require_static_shapes([COMPILED_SHAPES_NAME])
     dynamo.reset()
 
 
@@ -65,12 +72,57 @@ def test_stored_job_keeps_its_dynamic_kernels(monkeypatch):
     assert list_compiled_sizes([3, 5, 7]) == [3, None]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
 @pytest.mark.parametrize(("sizes", "is_dynamic"), [([3], True), (range(2, 12), False)])
-def test_shapes_are_checked_if_a_step_first_imports_pytorch(monkeypatch, sizes, is_dynamic):
-    with monkeypatch.context() as patch:
-        patch.delitem(sys.modules, "torch")
-        patch.setenv("TORCH_DYNAMO_AUTOMATIC_DYNAMIC_SHAPES", "")  # The context then restores it.
+def test_shapes_are_checked_if_a_step_first_imports_pytorch(sizes, is_dynamic):
+    script = f"""
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from stepmark.worker.compiled_code import require_static_shapes
+require_static_shapes([])
+assert "torch" not in sys.modules
+import torch
+function = torch.compile(lambda values: values.sum(), backend="eager", dynamic={is_dynamic})
+for size in {sizes}:
+    function(torch.ones(size))
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert ("torch.compile<shapes>" if is_dynamic else "RecompileLimit") in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("sizes", "is_dynamic", "message"),
+    [([3], True, "dynamic shapes"), (range(2, 12), False, "recompile_limit")],
+)
+def test_suppressed_errors_are_raised_at_the_end_of_the_step(sizes, is_dynamic, message):
+    with dynamo.config.patch(suppress_errors=True):
         require_static_shapes([])
-    with pytest.raises(Exception, match=r"torch.compile<shapes>|recompile_limit"):
+        list_compiled_sizes([3, 5])
+        check_compilations()
         list_compiled_sizes(sizes, dynamic=is_dynamic)
+    with pytest.raises(UsageError, match=message):
+        check_compilations()
+
+
+def test_later_phase_may_keep_the_defaults_of_pytorch():
+    require_static_shapes([])
+    require_static_shapes([COMPILED_SHAPES_NAME])
+    assert list_compiled_sizes([3, 5, 7]) == [3, None]
+
+
+def test_hook_that_is_added_between_phases_is_compiled():
+    model = torch.nn.Sequential(torch.nn.Tanh())
+    compiled = torch.compile(model, backend="eager")
+    assert compiled(torch.zeros(1)) == 0
+    clear_compiled_code()
+    model[0].register_forward_hook(lambda module, inputs, output: output + 1)
+    assert compiled(torch.zeros(1)) == 1
+
+
+def test_limit_applies_in_another_thread():
+    """Dynamo's settings are context variables."""
+    require_static_shapes([])
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(list_compiled_sizes, range(2, 12), dynamic=False).result()
+    with pytest.raises(UsageError, match="recompile_limit"):
+        check_compilations()

@@ -242,7 +242,6 @@ def test_version_of_a_dependency_of_a_library_is_compared(tmp_path, setting):
     assert project.run() == UNCHANGED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_dependency_that_only_a_child_imports_is_compared(tmp_path):
     Project(tmp_path, "pass").write("job/helper.py", "import cleaning")
     project = upgrade_dependency_after_a_run(tmp_path, "restore()\nimport_in_child('fork')")
@@ -289,20 +288,28 @@ for _ in range(2):
     assert project.run() == project.run() == UNCHANGED
 
 
-def test_program_that_a_step_has_rewritten_stays_uncompared_in_later_processes(tmp_path):
+def test_program_that_a_step_has_generated_stays_uncompared_in_later_processes(tmp_path):
     body = f"""
 import subprocess, time
 restore()
-{RUN_SCRIPT}
 if IS_FIRST_RUN:
     time.sleep(0.05)
     Path("job/script.py").write_text("RATE = 2")
-    {RUN_SCRIPT}
+{RUN_SCRIPT}
 """
     project = Project(tmp_path, body)
     for rate in (1, 3, 4):
         project.write("job/script.py", f"RATE = {rate}")
         assert project.run() == UNCHANGED
+
+
+def test_program_outside_the_directory_of_the_target_may_be_rewritten(tmp_path):
+    run_script = RUN_SCRIPT.replace("job/script.py", "script.py")
+    edit = "Path('script.py').write_text(str(time.time()))"
+    body = f"import subprocess, time\nrestore()\n{run_script}\n{edit}\n{run_script}"
+    project = Project(tmp_path, body)
+    project.write("script.py", "1")
+    assert project.run() == project.run() == UNCHANGED
 
 
 def test_vendored_copy_of_a_library_is_compared_instead_of_the_installed_one(tmp_path):
@@ -348,7 +355,6 @@ def test_other_program_keeps_its_sitecustomize_and_its_path(tmp_path, has_own_mo
     assert project.run() == expected + UNCHANGED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="generated_program_fails_recovery")
 def test_edit_of_another_programs_file_during_the_run_is_refused(tmp_path):
     edit = "if IS_FIRST_RUN: subprocess.check_call(['sed', '-i', 's/1/2/', 'job/script.py'])"
     body = f"import subprocess\nrestore()\n{RUN_SCRIPT}\n{edit}\n{RUN_SCRIPT}"

@@ -96,9 +96,11 @@ def test_local_rank_may_not_be_read_on_many_machines(run_on_many_machines, read_
 def test_whole_environment_may_be_copied_on_many_machines(run_on_many_machines):
     assert "LOCAL_RANK" in os.environ and os.environ["RANK"] == "1"
     assert os.environ.copy() == {**os.environ} == dict(os.environ.items()) == os.environ | {}
-    assert subprocess.check_output(["printenv", "LOCAL_RANK"], env=os.environ) == b"1\n"
+    assert subprocess.check_output(["printenv", "RANK"], env=os.environ) == b"1\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="local_rank_zero_on_one_machine")
 def test_another_program_cannot_read_a_forbidden_local_rank(run_on_many_machines):
-    assert subprocess.run(["printenv", "LOCAL_RANK"], capture_output=True).stdout != b"1\n"
+    set_rank(1, is_distributed=True)  # As init_process_group does.
+    for environment in (None, os.environ.copy()):
+        value = subprocess.check_output(["printenv", "LOCAL_RANK"], env=environment)
+        assert value == b"needs --accept-global-local-rank\n"

@@ -61,6 +61,12 @@ def iterate_idly(steps):
     for _ in track(steps, disable=True): pass  # fmt: skip  # noqa: E701
 
 
+def update_with_comprehension(steps):
+    values = [0]
+    for step in steps:
+        values[:] = [value + step for value in values]
+
+
 def request_explicitly(steps):
     with contextlib.suppress(StopIteration):
         while True: steps.__next__()  # fmt: skip  # noqa: E701
@@ -73,7 +79,8 @@ def request_explicitly(steps):
         request_explicitly,
         lambda steps: list(map(lambda step: step, steps)),  # noqa: C417
         lambda steps: functools.reduce(lambda total, step: total + step, steps, 0),
-        lambda steps: [step + 1 for step in steps],
+        lambda steps: [format_duration(step) for step in steps],
+        update_with_comprehension,
         lambda steps: sum(step for step in steps),
     ],
 )
@@ -92,11 +99,10 @@ def test_ordinary_loop_gets_no_reference_to_its_locals():
     assert not is_refused(resize_array)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: the job's own code has run"
-)
 def test_steps_that_a_comprehension_collects_are_refused():
     assert is_refused(lambda steps: [step for step in steps])  # noqa: C416
+    assert is_refused(lambda steps: {step + 1 for step in steps if step < 5})
+    assert is_refused(lambda steps: {index: -step for index, step in enumerate(steps)})
 
 
 def test_range_without_a_meaningful_end_has_a_step_count_and_a_duration():

@@ -16,7 +16,7 @@ from stepmark.quorum.file_lists import ListingProbe, ListingTotals
 
 INITIAL_DIRECTORY = os.path.join(os.getcwd(), "")
 _PROCESS_START_TIME = time.time()
-MAX_HASHED_NAMES = 16_384
+MAX_HASHED_NAMES = 131_072
 _MATCHERS = {each.__name__: each for each in (match_parquet_directory, match_saved_directory)}
 
 

@@ -213,7 +213,7 @@ class LoaderBatchReader:
             cursor.changes = self.monitor.compute_changes(self.compute_digests())
             cursor.values = self.monitor.save_values(cursor.changes.digests)
             self._forget_records(
-                {*cursor.changes.digests, *self.monitor.records.list_changed_mappings()}
+                {*cursor.changes.digests, *self.monitor.records.list_changed_files()}
             )
             cursor.generator_states = [
                 generator.get_state().numpy().tobytes()

@@ -101,7 +101,7 @@ class LoaderResume:
         saved, records = self._saved.record_digests or {}, self._reader.monitor.records
         names = [n for n, digest in saved.items() if records.digests.get(n, digest) != digest]
         if self._context.is_own_checkpoint:  # A step since the checkpoint may have written a file.
-            names = [name for name in names if name not in records.mapped]
+            names = [name for name in names if not records.is_file(name)]
         if names and not self._context.is_input_changed:
             raise MismatchError(
                 "the dataset of TorchLoader differs from the checkpoint's: "

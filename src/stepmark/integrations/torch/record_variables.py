@@ -13,13 +13,22 @@ import numpy as np
 import torch
 
 from stepmark.data.array_samples import compute_sample_digest
+from stepmark.data.digests import compute_value_digest
 from stepmark.encoding import is_library_instance
 from stepmark.integrations.torch.loader_variables import Digests, LoaderVariableReader, is_declared
+from stepmark.integrations.torch.named_files import (
+    compute_files_digest,
+    list_named_files,
+    read_versions,
+)
 from stepmark.integrations.torch.table_digests import compute_table_digest, is_path, is_table
 from stepmark.integrations.torch.trial_process import ReportProgress
+from stepmark.worker.user_code import is_job_module
 
 MAX_MAPPED_BYTES = 16 * 2**20
-"""What each snapshot reads of all read-only arrays, which may be files of any size."""
+"""What each snapshot reads of all read-only arrays, which may be files of any size. Each process
+reads as much of the files that variables name, once."""
+_FILES_SUFFIX = ".<file content>"
 _MIN_RECORD_COUNT = 16
 _MAX_RECORD_DEPTH = 3
 _NUMERIC_TYPES = (type(None), bool, int, float, bytes, np.number, np.bool_)
@@ -54,7 +63,16 @@ class RecordVariables:
             for name, value in values.items()
             if isinstance(value, np.ndarray) and not (value.flags.writeable or value.flags.owndata)
         }
-        self.digests = {name: reader.digests[name] for name in values} | self._sample_mappings()
+        self.digests = {  # The order of a dict may be that of a directory.
+            name: compute_value_digest(value) if type(value) is dict else reader.digests[name]
+            for name, value in values.items()
+        }
+        self._files = _find_files(variables)
+        self._file_versions = {name: read_versions(paths) for name, paths in self._files.items()}
+        self.digests |= self._sample_mappings() | {
+            name: compute_files_digest(paths, MAX_MAPPED_BYTES // len(self._files))
+            for name, paths in self._files.items()
+        }
         table_digests: dict[int, int] = {}  # By id: the splits of a dataset share one table.
         for name, table in _find_tables(variables).items():
             if name not in values and not is_declared(name, reader.process_local):
@@ -62,13 +80,30 @@ class RecordVariables:
                     table_digests[id(table)] = compute_table_digest(table, report_progress)
                 self.digests[name] = table_digests[id(table)]
 
-    def list_changed_mappings(self) -> list[str]:
-        """The loop may write to a file that the dataset maps."""
-        return [n for n, digest in self._sample_mappings().items() if digest != self.digests[n]]
+    def is_file(self, name: str) -> bool:
+        return name in self.mapped or name in self._files
+
+    def list_changed_files(self) -> list[str]:
+        """The loop may write to a file that the dataset maps or names."""
+        names = [n for n, digest in self._sample_mappings().items() if digest != self.digests[n]]
+        names += [
+            n for n, old in self._file_versions.items() if read_versions(self._files[n]) != old
+        ]
+        return names
 
     def _sample_mappings(self) -> Digests:
         max_bytes = MAX_MAPPED_BYTES // max(len(self.mapped), 1)
         return {name: compute_sample_digest(v, max_bytes) for name, v in self.mapped.items()}
+
+
+def _find_files(variables: dict[str, Any]) -> dict[str, list[str]]:
+    """The files of a Hugging Face dataset hold a random fingerprint, and its rows are compared."""
+    datasets = [n for n, v in variables.items() if is_library_instance(v, "datasets", "Dataset")]
+    return {
+        name + _FILES_SUFFIX: paths
+        for name, value in variables.items()
+        if not is_declared(name, [*datasets, "__file__"]) and (paths := list_named_files(value))
+    }
 
 
 def _find_tables(variables: dict[str, Any]) -> dict[str, Any]:
@@ -85,6 +120,8 @@ def _find_tables(variables: dict[str, Any]) -> dict[str, Any]:
 def _holds_records(value: Any, count_records: Callable[[], int]) -> bool:
     if _is_array(value):
         length = max(value.shape, default=0)
+    elif type(value) is dict:
+        return _holds_records(list(value.values()), count_records) and not any(map(is_path, value))
     elif type(value) in (list, tuple) and value and _is_record(value[0], _MAX_RECORD_DEPTH):
         length = 0 if all(map(_is_descriptor, value)) else len(value)
         if all(map(_is_array, value)):  # Columns or shards.
@@ -110,6 +147,8 @@ def _is_record(value: Any, depth: int) -> bool:
     if type(value) in (list, tuple, dict):
         items = value.values() if type(value) is dict else value
         return depth > 0 and all(_is_record(item, depth - 1) for item in items)
+    if is_job_module(str(type(value).__module__)) and hasattr(value, "__dict__"):
+        return _is_record(vars(value), depth)
     if type(value) is str:
         return not is_path(value)
     return isinstance(value, _NUMERIC_TYPES) or _is_array(value)

@@ -1,10 +1,11 @@
 """Logs the job's files that a Python program runs, if a worker has started it, as by `subprocess`.
 
-The interpreter may have any version and lack Stepmark, so the worker computes the digests.
+The interpreter may have any version and lack Stepmark, so the worker computes the stored digests.
 """
 
 import os
 import sys
+import zlib
 from importlib.machinery import SourceFileLoader
 
 
@@ -15,9 +16,11 @@ def _install_import_hook(log_path: str, directory: str) -> None:
         try:
             path = os.path.abspath(name)
             if path.startswith(directory) and "/site-packages/" not in path:
-                with open(log_path, "ab") as log:
-                    log.write(b'["", null, "%s"]\n' % os.fsencode(path).hex().encode())
-        except OSError:  # The program has outlived the worker, or runs in a sandbox.
+                with open(path, "rb") as file, open(log_path, "ab") as log:
+                    change_time, checksum = os.stat(path).st_ctime, zlib.crc32(file.read())
+                    encoded_path = os.fsencode(path).hex().encode()
+                    log.write(b'["", "%s", %d, %f]\n' % (encoded_path, checksum, change_time))
+        except OSError:  # It is no file, or the program has outlived the worker or is in a sandbox.
             pass
 
     def log_and_get_code(self: SourceFileLoader, fullname: str) -> object:

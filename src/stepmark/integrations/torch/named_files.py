@@ -1,0 +1,51 @@
+"""Samples the files that a dataset's variables name. It may read them at any time."""
+
+import os
+from contextlib import suppress
+from pathlib import PurePath
+from typing import Any
+
+import numpy as np
+import xxhash
+
+MAX_FILE_COUNT = 256
+"""Of one variable, evenly spaced. A shared file system answers few requests in a second."""
+_RUN_BYTES = 64 * 1024
+
+
+def list_named_files(value: Any) -> list[str]:
+    """Accept a path, or a list of paths or of records that begin with one."""
+    items = value if type(value) in (list, tuple) else [value]
+    if not items or not os.path.isfile(_get_path(items[0])):
+        return []
+    indexes = np.linspace(0, len(items) - 1, min(len(items), MAX_FILE_COUNT), dtype=int)
+    return [_get_path(items[index]) for index in indexes]
+
+
+def read_versions(paths: list[str]) -> list[tuple[int, int]]:
+    """Return the size and the change time of each of them that exists."""
+    versions = []
+    for path in paths:
+        with suppress(OSError, ValueError):
+            status = os.stat(path)
+            versions.append((status.st_size, status.st_ctime_ns))
+    return versions
+
+
+def compute_files_digest(paths: list[str], max_bytes: int) -> int:
+    """Cover each size, and all bytes or else evenly spaced runs with about max_bytes in total."""
+    hasher = xxhash.xxh3_64()
+    run_count = max(max_bytes // len(paths) // _RUN_BYTES, 1)
+    for path in filter(os.path.isfile, paths):
+        with suppress(OSError), open(path, "rb", buffering=0) as file:
+            size = os.fstat(file.fileno()).st_size
+            hasher.update(size.to_bytes(8))
+            count = min(run_count, -(-size // _RUN_BYTES))
+            for offset in np.linspace(0, max(size - _RUN_BYTES, 0), count, dtype=int):
+                hasher.update(os.pread(file.fileno(), _RUN_BYTES, offset))
+    return hasher.intdigest()
+
+
+def _get_path(item: Any) -> str:
+    item = item[0] if type(item) in (list, tuple) and item else item
+    return str(item) if isinstance(item, str | PurePath) else ""
