@@ -1,20 +1,13 @@
 """Mutual authentication with the job token. No I/O happens here.
 
-Both ends first state their version and mode, which must be equal. By default they then agree on
-keys (noise.py). Inside TLS, and without encryption, they run a challenge-response instead:
+Both ends first state their version and mode, which must be equal. They then run the key agreement
+of noise.py in every mode. Inside TLS, and without encryption, it only authenticates.
 
-client -> server   client nonce
-server -> client   server nonce, the address at which the server accepted the connection
-client -> server   HMAC(token, "client" + both messages + job name)
-server -> client   HMAC(token, "server" + both messages + job name), or zeros as a refusal
-
-The client proves itself first, so connecting to a node yields nothing to test guessed tokens on. It
-answers only if it connected to that address, so a process that has taken over a dead node's port
-cannot pass the proof on to a live node. Every message has a fixed size.
+Without encryption, the server first states the address at which it accepted the connection, and the
+agreement covers that. The client goes on only if it connected there, so a process that has taken
+over a dead node's port cannot forward the handshake to a live node. Every message has a fixed size.
 """
 
-import hmac
-import secrets
 import ssl
 from collections.abc import Generator
 from dataclasses import dataclass, field, replace
@@ -26,10 +19,7 @@ if TYPE_CHECKING:
 
 MAGIC = b"STEPMRK\x09"  # The last byte is the protocol version.
 NOISE_MODE, TLS_MODE, PLAIN_MODE = b"N", b"T", b"P"
-NONCE_BYTES = 16
-PROOF_BYTES = 32
 ADDRESS_BYTES = 24
-CHALLENGE_BYTES = NONCE_BYTES + ADDRESS_BYTES
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 WRONG_TOKEN = "the peer has a different job token or job name"
 _MODE_NAMES = {
@@ -77,9 +67,6 @@ class Credentials:
     def mode(self) -> bytes:
         return TLS_MODE if self.tls else PLAIN_MODE if self.is_network_trusted else NOISE_MODE
 
-    def compute_proof(self, role: bytes, messages: bytes) -> bytes:
-        return hmac.digest(self.token.encode(), role + messages + self.job_name.encode(), "sha256")
-
     @cached_property
     def client_context(self) -> ssl.SSLContext | None:
         return self._create_context(ssl.PROTOCOL_TLS_CLIENT)
@@ -122,37 +109,17 @@ def compare_modes(
     return credentials
 
 
-def prove_as_client(credentials: Credentials, server_address: tuple[str, int]) -> Handshake:
-    hello = secrets.token_bytes(NONCE_BYTES)
-    challenge = yield hello, CHALLENGE_BYTES
-    stated = challenge[NONCE_BYTES:].rstrip(b"\0")
-    expected = _format_address(credentials, server_address)
-    if stated and expected and stated != expected:
+def compare_addresses(
+    server_address: tuple[str, int], is_client: bool
+) -> Generator[tuple[bytes, int], bytes, bytes]:
+    """Return the server's address, if it is the one that the client has connected to."""
+    host = server_address[0].removeprefix("::ffff:")  # How an IPv6 socket shows an IPv4 peer.
+    expected = f"{host}:{server_address[1]}".encode()
+    if not is_client:
+        yield expected.ljust(ADDRESS_BYTES, b"\0"), 0
+    elif (stated := (yield b"", ADDRESS_BYTES).rstrip(b"\0")) != expected:
         raise AuthenticationError(
             f"the connection to {expected.decode()} is forwarded to {stated.decode('latin-1')!r}; "
             "if that is your own NAT or tunnel, run the job without --trusted-network"
         )
-    proof = yield credentials.compute_proof(b"client", hello + challenge), PROOF_BYTES
-    if not hmac.compare_digest(proof, credentials.compute_proof(b"server", hello + challenge)):
-        raise AuthenticationError(WRONG_TOKEN)
-    return None
-
-
-def prove_as_server(credentials: Credentials, server_address: tuple[str, int]) -> Handshake:
-    hello = yield b"", NONCE_BYTES
-    address = _format_address(credentials, server_address).ljust(ADDRESS_BYTES, b"\0")
-    challenge = secrets.token_bytes(NONCE_BYTES) + address
-    proof = yield challenge, PROOF_BYTES
-    if not hmac.compare_digest(proof, credentials.compute_proof(b"client", hello + challenge)):
-        yield bytes(PROOF_BYTES), 0
-        raise AuthenticationError(WRONG_TOKEN)
-    yield credentials.compute_proof(b"server", hello + challenge), 0
-    return None
-
-
-def _format_address(credentials: Credentials, address: tuple[str, int]) -> bytes:
-    """Return no bytes if the address is not checked. With TLS a relay lacks the certificate."""
-    if credentials.tls:
-        return b""
-    host = address[0].removeprefix("::ffff:")  # How an IPv6 socket shows an IPv4 peer.
-    return f"{host}:{address[1]}".encode()
+    return expected

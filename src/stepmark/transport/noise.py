@@ -83,12 +83,14 @@ class SessionCiphers(NamedTuple):
 
 
 def _derive_job_key(credentials: Credentials) -> bytes:
-    return credentials.compute_proof(PROLOGUE, b"")
+    message = PROLOGUE + credentials.job_name.encode()
+    return hmac.digest(credentials.token.encode(), message, "sha256")
 
 
 def agree_as_client(
-    credentials: Credentials,
+    credentials: Credentials, binding: bytes = b""
 ) -> Generator[tuple[bytes, int], bytes, SessionCiphers]:
+    """It fails unless both ends pass the same binding."""
     state, job_key = _HandshakeState(), _derive_job_key(credentials)
     ephemeral, static = X25519PrivateKey.generate(), X25519PrivateKey.generate()
     exchange = PasswordExchange(job_key)
@@ -101,7 +103,8 @@ def agree_as_client(
 
     message = state.encrypt(_encode_public_key(static))
     state.mix_exchange(static, peer_ephemeral)
-    state.mix_shared_key(hmac.digest(job_key, exchange.derive_key(peer_share, True), "sha256"))
+    session_key = exchange.derive_key(peer_share, True)
+    state.mix_shared_key(hmac.digest(job_key, session_key + binding, "sha256"))
     confirmation = yield message + state.encrypt(b""), TAG_BYTES
 
     sending, receiving = state.create_ciphers()
@@ -113,7 +116,7 @@ def agree_as_client(
 
 
 def agree_as_server(
-    credentials: Credentials,
+    credentials: Credentials, binding: bytes = b""
 ) -> Generator[tuple[bytes, int], bytes, SessionCiphers]:
     """The first transport message is empty and confirms the key. Zeros instead are a refusal."""
     state, job_key = _HandshakeState(), _derive_job_key(credentials)
@@ -129,7 +132,8 @@ def agree_as_server(
     message += state.encrypt(exchange.share)
 
     state.mix_exchange(ephemeral, state.decrypt((yield message, _STATIC_KEY_BYTES)))
-    state.mix_shared_key(hmac.digest(job_key, exchange.derive_key(peer_share, False), "sha256"))
+    session_key = exchange.derive_key(peer_share, False)
+    state.mix_shared_key(hmac.digest(job_key, session_key + binding, "sha256"))
     try:
         state.decrypt((yield b"", TAG_BYTES))
     except ProtocolError:

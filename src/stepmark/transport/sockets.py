@@ -58,19 +58,24 @@ def authenticate_client(connection: socket.socket, credentials: Credentials) -> 
 
 def preload_encryption(credentials: Credentials) -> None:
     """Do the imports now, so that the first connection is fast."""
-    if credentials.mode == handshake.NOISE_MODE:
-        next(create_handshake(credentials, True, ("", 0)))
+    from stepmark.transport import noise
+
+    next(noise.agree_as_client(credentials))
 
 
 def create_handshake(
     credentials: Credentials, is_client: bool, server_address: Address
 ) -> handshake.Handshake:
-    if credentials.mode == handshake.NOISE_MODE:
-        from stepmark.transport import noise  # A local cluster does not pay for this import.
+    from stepmark.transport import noise  # It takes 20 ms, and many commands open no connection.
 
-        return (noise.agree_as_client if is_client else noise.agree_as_server)(credentials)
-    prove = handshake.prove_as_client if is_client else handshake.prove_as_server
-    return prove(credentials, server_address)
+    agree = noise.agree_as_client if is_client else noise.agree_as_server
+    if credentials.mode == handshake.NOISE_MODE:
+        return (yield from agree(credentials))
+    binding = credentials.mode
+    if credentials.mode == handshake.PLAIN_MODE:  # With TLS, a forwarder lacks the certificate.
+        binding += yield from handshake.compare_addresses(server_address, is_client)
+    yield from agree(credentials, binding)
+    return None
 
 
 def _authenticate_socket(

@@ -1,5 +1,4 @@
 import asyncio
-import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,68 +12,6 @@ from stepmark.transport.sockets import authenticate_client, connect, create_list
 from stepmark.transport.streams import call_in_task_group, open_channel, serve_channels
 
 CREDENTIALS = Credentials("a token of the unit tests")
-ADDRESS = ("10.0.0.1", 7451)
-
-
-def start_handshake(client_credentials=CREDENTIALS, server_credentials=CREDENTIALS, dialed=ADDRESS):
-    """Return both ends, and the first three messages."""
-    client = handshake.prove_as_client(client_credentials, dialed)
-    server = handshake.prove_as_server(server_credentials, ADDRESS)
-    next(server)
-    hello, _ = next(client)
-    challenge, _ = server.send(hello)
-    proof, _ = client.send(challenge)
-    return client, server, hello, challenge, proof
-
-
-def check_refusal(server, proof):
-    """A client without a valid proof gets no value that depends on the token."""
-    assert server.send(proof) == (bytes(handshake.PROOF_BYTES), 0)
-    with pytest.raises(AuthenticationError):
-        server.send(b"")
-
-
-def test_proof_is_valid_for_one_connection_and_one_direction():
-    client, server, hello, challenge, proof = start_handshake()
-    server_proof, _ = server.send(proof)
-    with pytest.raises(StopIteration):
-        client.send(server_proof)
-    assert CREDENTIALS.token.encode() not in hello + challenge + proof + server_proof
-    server = handshake.prove_as_server(CREDENTIALS, ADDRESS)
-    next(server)
-    server.send(hello)
-    check_refusal(server, proof)
-    client, _, _, _, proof = start_handshake()
-    with pytest.raises(AuthenticationError):
-        client.send(proof)
-
-
-def test_client_with_another_token_gets_no_proof():
-    _, server, _, challenge, proof = start_handshake(Credentials("another token"))
-    assert challenge[handshake.NONCE_BYTES :].rstrip(b"\0") == b"10.0.0.1:7451"
-    check_refusal(server, proof)
-
-
-def test_forwarded_connection_without_encryption_is_refused():
-    with pytest.raises(
-        AuthenticationError, match=re.escape("10.0.0.2:7451 is forwarded to '10.0.0.1")
-    ):
-        start_handshake(dialed=("10.0.0.2", 7451))
-
-
-def test_ipv4_mapped_address_is_not_a_forwarded_connection():
-    client, server, _, _, proof = start_handshake(dialed=("::ffff:10.0.0.1", 7451, 0, 0))
-    with pytest.raises(StopIteration):
-        client.send(server.send(proof)[0])
-
-
-def test_proof_covers_the_stated_address():
-    client = handshake.prove_as_client(CREDENTIALS, ("10.0.0.2", 7451))
-    server = handshake.prove_as_server(CREDENTIALS, ADDRESS)
-    next(server)
-    challenge, _ = server.send(next(client)[0])
-    proof, _ = client.send(challenge[: handshake.NONCE_BYTES] + bytes(handshake.ADDRESS_BYTES))
-    check_refusal(server, proof)
 
 
 def test_exception_in_a_handler_ends_the_task_group():

@@ -48,8 +48,13 @@ SIZES = st.builds(
 
 
 def run_key_agreement(client_credentials, server_credentials):
+    return run_handshakes(
+        noise.agree_as_client(client_credentials), noise.agree_as_server(server_credentials)
+    )
+
+
+def run_handshakes(*ends):
     """Return what each end sent, and its session or error."""
-    ends = [noise.agree_as_client(client_credentials), noise.agree_as_server(server_credentials)]
     sent, sizes = map(list, zip(*map(next, ends), strict=True))
     offsets, results = [0, 0], [None, None]
     for index in (0, 1) * 20:
