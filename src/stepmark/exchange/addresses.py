@@ -38,7 +38,13 @@ class AddressResolver:
                 raise ProtocolError(f"rank {self._rank} of {self._world_size} has no peer {rank}")
             listener = self._listener
             next_hop = self._addresses[get_next_hop(self._rank, rank, self._world_size)]
-            request = PeerHello(listener.generation, self._rank, rank, is_address_request=True)
+            request = PeerHello(
+                listener.generation,
+                self._rank,
+                rank,
+                is_address_request=True,
+                job_id=listener.job_id,
+            )
             with sockets.connect(next_hop, listener.credentials, HANDSHAKE_TIMEOUT_SECONDS) as peer:
                 sockets.send_message(peer, request)
                 self._addresses[rank] = sockets.receive_message(peer, _ADDRESS_DECODER)

@@ -10,11 +10,12 @@ from stepmark.exchange.listener import (
     ACCEPTED,
     STALE_GENERATION,
     UNEXPECTED_RANK,
+    ExchangeListener,
     PeerHello,
     refuse_connection,
 )
 from stepmark.transport import sockets
-from stepmark.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Credentials, ProtocolError
+from stepmark.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, ProtocolError
 from stepmark.transport.sockets import Address
 
 FIRST_RETRY_SECONDS = 0.005
@@ -57,16 +58,16 @@ class Connector:
 
     def __init__(
         self,
-        credentials: Credentials,
-        generation: int,
+        listener: ExchangeListener,
         rank: int,
         world_size: int,
         resolve_address: Callable[[int], Address],
         group_name: str,
     ) -> None:
         self.abort_signal = AbortSignal()
-        self._credentials = credentials
-        self._generation = generation
+        self._credentials = listener.credentials
+        self._generation = listener.generation
+        self._job_id = listener.job_id
         self._rank = rank
         self._group_name = group_name
         self._world_size = world_size
@@ -155,7 +156,9 @@ class Connector:
         address = self._resolve_address(peer_rank)
         connection = sockets.connect(address, self._credentials, HANDSHAKE_TIMEOUT_SECONDS)
         try:
-            hello = PeerHello(self._generation, self._rank, peer_rank, self._group_name)
+            hello = PeerHello(
+                self._generation, self._rank, peer_rank, self._group_name, job_id=self._job_id
+            )
             sockets.send_message(connection, hello)
             self._wait_for_acceptance(connection, peer_rank)
         except OSError:

@@ -73,9 +73,7 @@ class ExchangeGroup:
         self._name = name
         self._report_wait = report_wait
         self._waiter = waiter or Waiter()
-        self._connector = Connector(
-            listener.credentials, listener.generation, rank, world_size, resolve_address, name
-        )
+        self._connector = Connector(listener, rank, world_size, resolve_address, name)
         self._links: dict[int, Link] | None = None
         self._scratch = ScratchBuffer()
         self._sequence = 0

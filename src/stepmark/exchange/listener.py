@@ -4,6 +4,7 @@ After authentication the client sends a PeerHello. The server answers with one b
 group of that name has connected or once it knows that it never will. A connection of a newer
 generation waits until this process ends, and its client then connects to the next process.
 An address request is answered with the address, or closed so that its client tries again.
+So is any connection of another job, which may have the same token, ports and generation.
 """
 
 import contextlib
@@ -34,6 +35,7 @@ class PeerHello(msgspec.Struct, frozen=True):
     group_name: str = ""
     # Asks for the address of target_rank, a rank of the job, and joins no group.
     is_address_request: bool = False
+    job_id: int = 0
 
 
 class Subscriber(Protocol):
@@ -56,10 +58,15 @@ class ExchangeListener:
     """Owns listener_socket. All methods are thread-safe."""
 
     def __init__(
-        self, listener_socket: socket.socket, credentials: Credentials, generation: int
+        self,
+        listener_socket: socket.socket,
+        credentials: Credentials,
+        generation: int,
+        job_id: int = 0,
     ) -> None:
         self.credentials = credentials
         self.generation = generation
+        self.job_id = job_id
         self.resolve_address: Callable[[int], Address] | None = None
         self._socket = listener_socket
         self._socket.setblocking(False)
@@ -127,6 +134,9 @@ class ExchangeListener:
         try:
             hello = receive_message(connection, _HELLO_DECODER)
         except OSError:
+            connection.close()
+            return
+        if hello.job_id != self.job_id:
             connection.close()
             return
         if hello.is_address_request:

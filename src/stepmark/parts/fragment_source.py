@@ -99,7 +99,7 @@ class RemoteFragmentSource:
 
     def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
         with suppress(OSError), self.acquire_connection(node_id) as connection:
-            send_message(connection, CheckFragment(fragment))
+            send_message(connection, CheckFragment(self.job_id, fragment))
 
     def close(self) -> None:
         self._pool.close()

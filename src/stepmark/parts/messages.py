@@ -74,6 +74,7 @@ class ReadRange(Struct, frozen=True, tag=True):
 class CheckFragment(Struct, frozen=True, tag=True):
     """Asks the node to scrub a fragment that a reader found corrupt. It has no reply."""
 
+    job_id: int
     fragment: FragmentId
 
 

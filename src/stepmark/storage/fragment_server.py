@@ -97,11 +97,9 @@ class FragmentServer:
                         self._handle_relayed_write(request)
                     case ReadManifests():
                         send_message(connection, self._read_manifests(request))
+                    case ReadLogs() | CheckFragment() if self._is_other_job(request.job_id):
+                        return
                     case ReadLogs():
-                        with self._lock:
-                            is_own = not self._machine.check_access(request.job_id, None)
-                        if not is_own:
-                            return
                         send_logs(connection, self._config.run_dir, request)
                     case CheckFragment():
                         self.verifier.scrub_fragment(request.fragment)
@@ -112,10 +110,14 @@ class FragmentServer:
                         send_message(connection, refusal)
                         return
 
-    def _read_manifests(self, request: ReadManifests) -> ManifestContents:
+    def _is_other_job(self, job_id: int) -> bool:
         with self._lock:
-            refusal = self._machine.check_access(request.job_id, None)
-        return ManifestContents(()) if refusal else self._manifests.read_files(request)
+            return self._machine.check_access(job_id, None) is not None
+
+    def _read_manifests(self, request: ReadManifests) -> ManifestContents:
+        if self._is_other_job(request.job_id):
+            return ManifestContents(())
+        return self._manifests.read_files(request)
 
     def _verify_objects(self, connection: socket.socket, request: VerifyObjects) -> None:
         from stepmark.parts.object_health import iterate_results  # Slow to import.

@@ -95,7 +95,7 @@ async def wait_for_state(config: NodeConfig, data_dir: Path) -> AcceptorState:
 
 
 def _poll_quorum(config: NodeConfig, addresses: set[Address]) -> bool:
-    """Return whether a coordinator leads a quorum. Add the coordinators that replies name."""
+    """Return whether the job has a leader with a quorum. Add the coordinators of the replies."""
     with closing(ConnectionPool(config.credentials)) as pool:
         for address in sorted(addresses.union(config.read_coordinators())):
             with (
@@ -105,6 +105,6 @@ def _poll_quorum(config: NodeConfig, addresses: set[Address]) -> bool:
                 send_message(connection, StatusRequest(include_nodes=False))
                 status = receive_message(connection, _STATUS_DECODER)
                 addresses.update(status.coordinators)
-                if status.has_quorum:
+                if status.has_quorum and config.job_id in (0, status.job_id):
                     return True
     return False

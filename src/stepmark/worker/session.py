@@ -96,7 +96,10 @@ class Session:
         """What must be released before the process can exit."""
         # The socket is shared with the agent's other processes, so only the assigned one accepts.
         self.listener = ExchangeListener(
-            socket.socket(fileno=config.listener_descriptor), config.credentials, self.generation
+            socket.socket(fileno=config.listener_descriptor),
+            config.credentials,
+            self.generation,
+            directive.job_id,
         )
         self.resolver = AddressResolver(
             self.listener, assignment.rank, assignment.world_size, assignment.peer_addresses

@@ -118,7 +118,7 @@ def test_storage_nodes_refuse_invalid_messages(scenario, nodes):
     ]
     for node in (node for node in nodes if node.role == "storage"):
         with open_connection(scenario, node) as connection:
-            for message in (*writes, CheckFragment(fragment)):
+            for message in (*writes, CheckFragment(job_id, fragment)):
                 send_message(connection, message)
         for request, reason in refusals:
             with open_connection(scenario, node) as connection:
@@ -155,5 +155,5 @@ def test_coordinator_and_workers_ignore_invalid_messages(scenario, nodes):
         (PeerHello(generation, -5, 0), UNEXPECTED_RANK),
     ]:
         with open_connection(scenario, scenario.find_node(rank=0)) as connection:
-            send_message(connection, hello)
+            send_message(connection, replace(hello, job_id=scenario.read_record().job_id))
             assert receive_exactly(connection, 1) == expected

@@ -10,7 +10,7 @@ import pytest
 from stepmark.errors import UsageError
 from stepmark.exchange import link
 from stepmark.exchange.group import ExchangeError
-from stepmark.exchange.listener import ExchangeListener
+from stepmark.exchange.listener import ExchangeListener, PeerHello
 from stepmark.transport import sockets
 from stepmark.transport.handshake import Credentials
 from tests.tls_files import create_tls_files
@@ -162,6 +162,21 @@ def test_connect_retries_until_the_peer_listens():
         with contextlib.closing(ExchangeListener(server, CREDENTIALS, 1)) as listener:
             ranks.create_group(0, listener=listener).connect()
             future.result(TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("is_address_request", [False, True])
+@pytest.mark.parametrize("generation", [1, 2])
+def test_rank_of_another_job_gets_no_answer(generation, is_address_request):
+    hello = PeerHello(generation, 1, 0, is_address_request=is_address_request, job_id=7)
+    with LocalRanks(2) as ranks:
+        ranks.listeners[0].resolve_address = ranks.addresses.get
+        group = ranks.create_group(0)
+        future = ranks.submit(group.connect)
+        with sockets.connect(ranks.addresses[0], CREDENTIALS, TIMEOUT_SECONDS) as connection:
+            sockets.send_message(connection, hello)
+            assert connection.recv(1) == b""
+        ranks.create_group(1).connect()
+        future.result(TIMEOUT_SECONDS)
 
 
 def test_stalled_and_malformed_connections_do_not_block_peers():
