@@ -19,7 +19,8 @@ must be refused, and a restart on another host after the first has died must nee
 
 The holder rewrites `lease/N` every second. It opens and closes the file each time, as the contender
 does, because that is when NFS makes a write visible. A contender that sees a change is refused. After
-10 s without one it creates `lease/N+1` with `O_EXCL`, so one of several contenders wins.
+10 s without one it creates `lease/N+1` with `O_EXCL`, so one of several contenders wins. A holder yields to any other one,
+also with a lower number, because [the directory may be a new one](bugs/suspended_launcher_takes_new_job.md).
 
 The `flock` stays. If the lease names this host, boot and device, holding the lock proves that the
 holder is dead, so a restart after SIGKILL does not wait. Neither does one after a clean exit. A restart

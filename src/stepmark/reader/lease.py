@@ -10,6 +10,7 @@ import secrets
 import socket
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from stepmark.files import create_directory
 LEASE_DIRECTORY_NAME = "lease"
 RENEWAL_SECONDS = 1.0
 EXPIRY_SECONDS = 10.0
+_MARKER_PREFIX = "holder-"
 _FILE_BYTES = 512
 """Constant, so that a renewal needs no truncation and no free disk space."""
 
@@ -45,29 +47,42 @@ class DirectoryLease:
         self._holder = LeaseHolder(
             secrets.randbits(62), socket.gethostname(), os.getpid(), _get_mount_id(run_dir), 0.0
         )
+        self.marker_path = self._directory / f"{_MARKER_PREFIX}{self._holder.holder_id:x}"
+        """Exists only while run_dir is this holder's. Its nodes check that before a write."""
+        self._restore_files: Callable[[], None] | None = None
         create_directory(self._directory)
         self._number = self._wait_for_expiry() + 1
         try:
-            self._write_holder(os.O_EXCL)
+            self._create_holder_file(self._number)
         except FileExistsError:
             raise UsageError(f"directory {run_dir} is in use by another host") from None
         self.check_ownership()  # After a long pause here, the number may be that of a deleted file.
         for number in _list_numbers(self._directory):
             if number < self._number:
                 (self._directory / str(number)).unlink(missing_ok=True)
+        for path in self._directory.glob(f"{_MARKER_PREFIX}*"):
+            path.unlink(missing_ok=True)
+        self._renew_lease()
         self._is_closed = threading.Event()
         self._thread = threading.Thread(target=self._renew_periodically, daemon=True)
         self._thread.start()
 
+    def set_file_restorer(self, restore_files: Callable[[], None]) -> None:
+        """After each renewal, restore_files writes the holder's files that a wipe has deleted."""
+        self._restore_files = restore_files
+
     def check_ownership(self) -> None:
-        """Raise StepmarkError if another launch has taken over."""
+        """Raise StepmarkError if another launch has taken over.
+
+        Its number may be lower, because the numbers of a deleted directory start again at 1.
+        """
         with suppress(OSError):  # A failing disk is no evidence of that.
             number, holder = _read_newest(self._directory)
             has_other_holder = holder and holder.holder_id != self._holder.holder_id
-            if number > self._number or (number == self._number and has_other_holder):
+            if has_other_holder or (holder is None and number > self._number):
                 raise StepmarkError(
-                    f"{_describe_holder(holder)} has taken over {self._run_dir}, because this "
-                    f"process did not renew its lease for {EXPIRY_SECONDS:g} s"
+                    f"{_describe_holder(holder)} has taken over {self._run_dir}, which was "
+                    f"deleted, or whose lease this process did not renew for {EXPIRY_SECONDS:g} s"
                 )
 
     def close(self) -> None:
@@ -75,6 +90,8 @@ class DirectoryLease:
         self._thread.join()
         self._holder = replace(self._holder, is_released=True)
         self._renew_lease()
+        with suppress(OSError):
+            self.marker_path.unlink()
 
     def _wait_for_expiry(self) -> int:
         """Return the number of the last holder's file. No clocks are compared."""
@@ -97,15 +114,35 @@ class DirectoryLease:
     def _renew_lease(self) -> None:
         with suppress(OSError, StepmarkError):
             self.check_ownership()
-            self._directory.mkdir(mode=0o700, exist_ok=True)  # The disk may have been wiped.
-            self._write_holder()
+            try:
+                self._rewrite_holder_file()
+            except FileNotFoundError:  # After a wipe, a new launch competes for the same number.
+                self._directory.mkdir(mode=0o700, exist_ok=True)
+                self._create_holder_file(1)
+                self._number = 1
+                self.check_ownership()
+            if not self.marker_path.exists():
+                self.marker_path.touch(0o600)
+            if self._restore_files:
+                self._restore_files()
 
-    def _write_holder(self, flags: int = 0) -> None:
+    def _create_holder_file(self, number: int) -> None:
+        path = self._directory / str(number)
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            file.write(self._encode_holder())
+
+    def _rewrite_holder_file(self) -> None:
         """NFS shows a write to other hosts once the file is closed."""
+        with (self._directory / str(self._number)).open("r+b") as file:
+            holder = _decode_holder(file.read())
+            if holder and holder.holder_id != self._holder.holder_id:
+                raise StepmarkError(f"{_describe_holder(holder)} has replaced {file.name}")
+            file.seek(0)
+            file.write(self._encode_holder())
+
+    def _encode_holder(self) -> bytes:
         content = msgspec.json.encode(replace(self._holder, renewal_time=time.time()))
-        path = self._directory / str(self._number)
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT | flags, 0o600), "wb") as file:
-            file.write(content.ljust(_FILE_BYTES))
+        return content.ljust(_FILE_BYTES)
 
 
 def find_remote_holder(run_dir: Path) -> LeaseHolder | None:
@@ -137,9 +174,16 @@ def _list_numbers(directory: Path) -> list[int]:
 def _read_newest(directory: Path) -> tuple[int, LeaseHolder | None]:
     number = max(_list_numbers(directory), default=0)
     try:
-        return number, msgspec.json.decode((directory / str(number)).read_bytes(), type=LeaseHolder)
-    except (FileNotFoundError, msgspec.DecodeError):
+        return number, _decode_holder((directory / str(number)).read_bytes())
+    except FileNotFoundError:
         return number, None
+
+
+def _decode_holder(content: bytes) -> LeaseHolder | None:
+    try:
+        return msgspec.json.decode(content, type=LeaseHolder)
+    except msgspec.DecodeError:
+        return None
 
 
 def _describe_holder(holder: LeaseHolder | None) -> str:

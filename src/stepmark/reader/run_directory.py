@@ -87,6 +87,26 @@ def write_launch_info(
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 
 
+class LaunchFileRestorer:
+    """Writes a running launch's files again after a wipe of its run directory."""
+
+    def __init__(self, run_dir: Path) -> None:
+        self._run_dir = run_dir
+        self._info = read_launch_info(run_dir)
+        self._was_created = False
+
+    def restore_files(self) -> None:
+        """CREATED_NAME waits until a node holds the job again. Raises OSError."""
+        run_dir = self._run_dir
+        if not os.path.lexists(run_dir / LAUNCH_NAME):
+            info = msgspec.structs.replace(self._info, directory_inode=run_dir.stat().st_ino)
+            replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
+        if os.path.lexists(run_dir / CREATED_NAME):
+            self._was_created = True
+        elif self._was_created and (job_id := read_job_id(run_dir)):
+            write_job_id(run_dir, job_id)
+
+
 def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
     deadline = time.monotonic() + timeout_seconds
     while not (run_dir / LAUNCH_NAME).exists() and time.monotonic() < deadline:

@@ -1,18 +1,27 @@
 """Each DirectoryLease here has a mount id of its own, like a process on another host."""
 
 import itertools
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.reader import lease
 from stepmark.reader.lease import DirectoryLease, find_remote_holder
+from stepmark.reader.run_directory import (
+    LaunchFileRestorer,
+    read_launch_info,
+    write_job_id,
+    write_launch_info,
+)
 from stepmark.storage.control_files import fence_earlier_writers, read_state, write_state
+from stepmark.transport.handshake import Credentials
 
 
 @pytest.fixture
@@ -74,3 +83,37 @@ def test_storage_node_that_was_paused_before_its_rename_is_fenced(tmp_path, monk
         with pytest.raises(FileNotFoundError):
             write_state(tmp_path, AcceptorState(node_id=1), staging_dir)
     assert read_state(tmp_path).node_id == 2
+
+
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_holder_of_a_deleted_directory_yields_to_a_lower_number(tmp_path, has_finished):
+    DirectoryLease(tmp_path).close()
+    suspended = acquire_without_renewal(tmp_path)
+    shutil.rmtree(tmp_path / "lease")
+    successor = DirectoryLease(tmp_path)
+    if has_finished:
+        successor.close()
+    files = set(tmp_path.rglob("*"))
+    with pytest.raises(StepmarkError, match="has taken over"):
+        suspended.check_ownership()
+    suspended.check_ownership = lambda: None  # It was suspended just after that check.
+    suspended.close()
+    assert set(tmp_path.rglob("*")) == files
+    successor.check_ownership()
+    successor.close()
+
+
+def test_wiped_directory_gets_its_lease_and_launch_files_again(tmp_path):
+    write_launch_info(tmp_path, (), False, tmp_path / "token", Credentials(""), {"host": "rack"})
+    write_job_id(tmp_path, 7)
+    info, holder = read_launch_info(tmp_path), acquire_without_renewal(tmp_path)
+    holder.set_file_restorer(LaunchFileRestorer(tmp_path).restore_files)
+    holder._renew_lease()
+    shutil.rmtree(tmp_path)
+    (tmp_path / "storage").mkdir(parents=True)
+    holder._renew_lease()
+    assert holder.marker_path.exists() and not (tmp_path / "created").exists()
+    assert read_launch_info(tmp_path) == replace(info, directory_inode=tmp_path.stat().st_ino)
+    write_state(tmp_path / "storage", AcceptorState(node_id=1, job_id=7))
+    holder._renew_lease()
+    assert (tmp_path / "created").read_text() == "7\n"
