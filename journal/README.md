@@ -15,6 +15,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [leader-scaling.md](leader-scaling.md) | The leader's traffic, time and memory with thousands of ranks |
 | [manifest-files.md](manifest-files.md) | Manifests as files outside the record |
 | [moving-coordinators.md](moving-coordinators.md) | Appointing coordinators, replacing all of them at once, and finding them |
+| [stale-coordinators.md](stale-coordinators.md) | Who announces a job; which of two jobs yields |
 | [machine-relay.md](machine-relay.md) | One connection for each machine; muted standbys |
 | [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [whole-restart.md](whole-restart.md) | Restarting without a minority of the disks |

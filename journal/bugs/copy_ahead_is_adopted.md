@@ -1,5 +1,3 @@
-Status: fixed; a limit for an original disk whose clone never ran
-
 # A disk from a copy of the job is adopted while too many of the job's own disks are missing
 
 **Found by** the cluster fixer, a model, as the rest of copied_job_disk_destroys_job.md. A second model reproduced it in the simulator. A job with four
@@ -58,9 +56,15 @@ original that was 3 T late had none. Two originals at the election still refuse 
 **Cost.** A real old image keeps its old fragments until an operator deletes them, and joins one round trip later. The record grows by 19 bytes for each node
 without a vote, and for each of up to 64 former nodes, or as many as it has storage nodes.
 
-**Limit.** If the copy ran without the clone of a disk, the original has run every process that the record names for it. All disks then hold the same bytes as
-if that machine had been away while its own job went on, which is routine and must free its space. The same holds once the record has dropped a former node's id.
+**Fifth fix.** If the copy ran without the clone of a disk, the original has run every process that the record names for it. All disks then hold the same bytes as
+if that machine had been away while its own job went on. So every such disk now makes a backup too, which the table above had rejected for its space. Two rules bound that:
+
+- Only a disk that has missed a *checkpoint* of a new launch makes one. A first version took any disk that had missed two writes, which is each machine that starts a second after the quorum.
+- A disk keeps only its newest backup of this kind, `backup-late-*`. It deletes the previous one once the new one is durable.
+
+**Its cost.** A machine that was that late keeps one more share of the checkpoints and the output, as hard links, until an operator deletes it. A node whose disk cannot take the backup stays ignored, and `status` names it.
+An original that joins a copy, and then misses another launch of it, replaces the backup of the original's data. Its log has named that backup before.
 
 **Tests.** In `tests/simulation/test_copied_disk_scenarios.py`: `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing` and those whose names end
-in `keep_their_files` or `keeps_its_files`. `test_own_disk_whose_clone_never_ran_keeps_its_files` is the limit's expected failure. On real processes,
+in `keep_their_files` or `keeps_its_files`. `test_late_backup_replaces_only_the_previous_late_one` checks the bound. On real processes,
 `test_original_disks_that_join_a_copy_can_be_restored_from_their_backups` resumes the original from the backups.

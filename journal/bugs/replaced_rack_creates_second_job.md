@@ -16,4 +16,4 @@ they now always count. A majority of stale directories therefore fails a new job
 **Cost.** A new job in one failure domain waits, where it ran steps that it could not save.
 
 **Not covered.** Two replaced racks with every coordinator and three storage nodes look like a first start while they are cut off. An operator must then
-empty their directories. `--create-deadline` prevents it.
+empty their directories. `--create-deadline` prevents it, and [nothing else can](../stale-coordinators.md#two-jobs-cannot-be-prevented).

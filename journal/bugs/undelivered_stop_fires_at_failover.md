@@ -1,5 +1,3 @@
-Status: open for a standby that is elected before it hears from a leader.
-
 # A failed `stop` ends the job at a later failover
 
 **Found by** the history tester, a model. In a partition, `stop` reached only a standby and exited 1. The job ran on after the partition, and stopped
@@ -11,7 +9,9 @@ once that standby led. `drain` did the same in the simulator. 0.3.0 has it too.
 it for `--failure-timeout`. A drain after SIGTERM is kept, because its machine leaves regardless. A late `checkpoint` only adds a commit, leases
 expire, and standbys keep no `pin` or `rollback`.
 
-**Tests.** `test_request_that_never_reached_the_leader_has_no_effect_after_a_failover` and `test_request_that_the_leader_has_long_kept_survives_a_failover`.
+**Second fix.** A standby that was elected before it heard from a leader still applied the request. A coordinator without a quorum now also drops a request that no leader
+has confirmed, 1.5 T after its last repetition. My first choice, T, dropped a request that arrived just as the leader lost power, because that failover takes a little longer.
 
-**Cost.** Two fields in the heartbeat. A standby that is elected before it hears from a leader still applies the request, which it cannot tell from a
-delivered one.
+**Tests.** `test_undelivered_stop_has_no_effect_if_the_leader_fails_during_the_partition`, `test_request_that_never_reached_the_leader_has_no_effect_after_a_failover` and `test_request_that_the_leader_has_long_kept_survives_a_failover`.
+
+**Cost.** Two fields in the heartbeat. A request can still take effect up to 1.5 T after its command has given up, or later if a leader with a quorum has received it.

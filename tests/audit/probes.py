@@ -146,7 +146,7 @@ def install_coordinator_probes():
 
     @observe_method(CoordinatorContext, "log_event")
     def log_event(_result, context, name):
-        fields = context.actions[-1].fields
+        fields = context.events.pending[-1].fields
         renamed = {"object_kind" if key == "kind" else key: value for key, value in fields.items()}
         log_probe("logged", event=name, **renamed | {"coordinator": coordinator_id})
         if fields.get("during_upload"):

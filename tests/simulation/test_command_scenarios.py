@@ -114,7 +114,6 @@ def test_request_that_never_reached_the_leader_has_no_effect_after_a_failover(ac
     assert cluster.find_leader() is standby and not has_applied_request(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="undelivered_stop_fires_at_failover")
 def test_undelivered_stop_has_no_effect_if_the_leader_fails_during_the_partition():
     cluster = start_cluster(step_count=1000, spares=1)
     leader = cluster.find_leader()

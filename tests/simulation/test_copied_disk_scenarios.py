@@ -473,7 +473,20 @@ def test_own_disk_whose_backup_fails_is_ignored_and_named():
     assert_contents_are_kept(own.disk, image)
 
 
-def test_disk_that_was_only_away_for_several_launches_makes_no_backup():
+@pytest.mark.parametrize("has_relaunch", [False, True])
+def test_disk_that_has_missed_no_checkpoint_of_a_new_launch_makes_no_backup(has_relaunch):
+    cluster = start_cluster(storage_nodes=5, step_count=400)
+    absent = cluster.list_hosts("storage")[0]
+    if has_relaunch:
+        cluster.relaunch_job(checkpoint_steps=100)
+    cluster.cut_power(absent)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.start(absent)
+    cluster.run_until(lambda: is_confirmed(absent))
+    assert not any(host.disk.backups for host in cluster.list_hosts("storage"))
+
+
+def test_disk_that_was_away_for_several_launches_alone_makes_a_backup():
     cluster = start_cluster(storage_nodes=5, step_count=400)
     absent = cluster.list_hosts("storage")[0]
     for _ in range(2):
@@ -482,10 +495,9 @@ def test_disk_that_was_only_away_for_several_launches_makes_no_backup():
         cluster.run_for(LONG_WAIT_SECONDS)
     cluster.start(absent)
     cluster.run_until(lambda: is_confirmed(absent))
-    assert not any(host.disk.backups for host in cluster.list_hosts("storage"))
+    assert [len(host.disk.backups) for host in cluster.list_hosts("storage")] == [1, 0, 0, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy_ahead_is_adopted")
 def test_own_disk_whose_clone_never_ran_keeps_its_files():
     cluster = start_stopped_cluster(5)
     own = cluster.list_hosts("storage")[0]

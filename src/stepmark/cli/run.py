@@ -196,6 +196,7 @@ def run_machine(
         pack_ranks=pack_ranks,
         storage_nodes=storage_nodes or max(MINIMUM_VOTERS, workers // max(1, agents)),
         coordinator_count=coordinators,
+        create_deadline=create_deadline,
         create=may_create and (create or job.archive_url is not None),
     )
     host = parse_host(host or socket.gethostname())

@@ -42,11 +42,30 @@ class Appointments:
         key = (appointed, record.voters, self._context.registry.storage_revision)
         if key != self._successors_key:
             self._successors, self._successors_key = self._choose_successors(record, appointed), key
-        is_launch_starting = record.launch.first_generation == record.version.generation
-        join_addresses = current.join_addresses
-        if self._join_addresses and (is_launch_starting or not join_addresses):
-            join_addresses = self._join_addresses
+        join_addresses = current.join_addresses or self._find_join_addresses()
         return CoordinatorSet(appointed, self._successors, join_addresses)
+
+    def follow_served_job(self, record: ControlRecord) -> CoordinatorSet:
+        """After an outcome, only a new address or voter changes the set. An exit does not."""
+        current, context = record.membership.coordinators, self._context
+        if context.info.coordinator_address is None:
+            return current
+        live = [context.info, *(r.info for r in context.registry.coordinators.values())]
+        self._machines = {info.address: info for info in live}
+        successors = self._choose_successors(record, self._machines)
+        storage = context.registry.storage
+        is_current = len(successors) <= len(current.successors) and all(
+            node in record.voters
+            and (node not in storage or storage[node].info.coordinator_address == address)
+            for node, address in current.successors.items()
+        )
+        if is_current:
+            return current
+        return CoordinatorSet(tuple(sorted(self._machines)), successors, current.join_addresses)
+
+    def _find_join_addresses(self) -> tuple[Address, ...]:
+        reports = self._context.registry.coordinators.values()
+        return self._join_addresses or max((r.join_addresses for r in reports), default=())
 
     def _choose_appointed(
         self,

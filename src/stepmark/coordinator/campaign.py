@@ -8,8 +8,10 @@ from msgspec.structs import replace
 from stepmark.backoff import compute_backoff_seconds
 from stepmark.coordinator.checkpoint.placement import count_domains
 from stepmark.coordinator.copied_disks import CopiedDisks
+from stepmark.coordinator.events import WallClock
 from stepmark.coordinator.live_timeline import import_timeline
 from stepmark.coordinator.manifest_status import describe_manifest_wait
+from stepmark.coordinator.other_jobs import create_job_id
 from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.unrecoverable import UnrecoverableState
 from stepmark.protocol.archive import create_origin_state
@@ -49,6 +51,7 @@ class Campaign:
         archived: ControlRecord | None,
         coordinator_count: int,
         archive_error: str,
+        clock: WallClock,
     ) -> None:
         """The coordinator of priority 0 starts an election first. No other creates a job.
 
@@ -65,6 +68,7 @@ class Campaign:
         self._registry = registry
         self._proposer = proposer
         self._rng = rng
+        self._clock = clock
         self._archived = archived
         self._archive_error = archive_error
         self._copied_disks = CopiedDisks(proposer, config.failure_timeout)
@@ -75,6 +79,7 @@ class Campaign:
     def advance_election(self, now: float, may_start_election: bool, draining: Set[int]) -> None:
         """draining has the process ids of the coordinators that leave the election to others."""
         proposer, registry = self._proposer, self._registry
+        self._may_create &= not self._is_past_deadline()
         if proposer.committed is None:
             registry.select_most_common_job()
         proposer.set_minimum_sequence(registry.agent_index.get_highest_sequence(registry.job_id))
@@ -99,6 +104,11 @@ class Campaign:
         self._may_create &= not self.unrecoverable.message
         self.message = self.unrecoverable.message or problem or self.message
 
+    def observe_other_leader(self) -> None:
+        """Another coordinator has committed since this one started, so both consents are spent."""
+        self._may_create = False
+        self._proposer.expire_bare_majority()
+
     def may_create_job(self) -> bool:
         return self._may_create and self._priority == 0 and not self._registry.job_id
 
@@ -120,7 +130,7 @@ class Campaign:
         if names := [r.info.name for r in reports if r.node_id in copied.awaiting_backup]:
             return (
                 f"ignoring {join_names(names)} until it has backed up its --dir, "
-                "which is an old image, or is from another copy of this job"
+                "which is late, is an old image, or is from another copy of this job"
             )
         duplicates = self._registry.list_proven_duplicates()
         if names := [report.info.name for report in duplicates if report.confirmed]:
@@ -135,8 +145,18 @@ class Campaign:
             )
         return ""
 
+    def find_current_record(self) -> ControlRecord | None:
+        """Return the highest known record, unless reports show that a standby's is outdated."""
+        record, registry = self._proposer.known, self._registry
+        if record is None or self._proposer.phase is not ProposerPhase.STANDBY:
+            return record
+        coordinators = registry.coordinators.values()
+        has_leader = any(r.has_quorum and r.job_id == record.job_id for r in coordinators)
+        is_behind = any(r.accepted > record.version for r in registry.get_acceptors().values())
+        return None if has_leader or is_behind else record
+
     def find_loss(self) -> LossCause | None:
-        record = self._proposer.known
+        record = self.find_current_record()
         if record is None or record.version == NO_VERSION:
             return "voters" if self.unrecoverable.message and not self._archive_error else None
         if not has_majority(record, self._registry.get_acceptors()):
@@ -144,7 +164,7 @@ class Campaign:
         return "manifests" if self._proposer.download.unavailable_digests else None
 
     def describe_missing_quorum(self) -> str:
-        record, nodes = self._proposer.known, self._registry.get_acceptors()
+        record, nodes = self.find_current_record(), self._registry.get_acceptors()
         if record is None:
             return ""
         errors = {r.info.name: r.disk_error for r in nodes.values() if r.disk_error}
@@ -219,6 +239,10 @@ class Campaign:
         else:
             self._start_generation(nodes)
         return None
+
+    def _is_past_deadline(self) -> bool:
+        deadline = self._config.create_deadline
+        return deadline is not None and self._clock.unix_time >= deadline
 
     def _get_election_index(self, draining: Set[int]) -> int:
         """The hosts of --join go first. With others or a drain, only the live candidates count."""
@@ -305,6 +329,8 @@ class Campaign:
                 f"{problem}: their data is lost, unless its machines have not started. "
                 f"{NEW_JOB_ADVICE}"
             )
+        if self._is_past_deadline():
+            return f"{problem}: their data is lost, or no job was created before --create-deadline"
         return (
             f"{problem}: their data is lost, "
             "or this is a new job on many machines, which needs --create"
@@ -312,7 +338,7 @@ class Campaign:
 
     def _create_record(self, nodes: LiveNodes) -> ControlRecord:
         record = ControlRecord(
-            job_id=1 + self._rng.getrandbits(62),
+            job_id=create_job_id(self._clock.unix_time, self._rng),
             version=NO_VERSION,
             launch=LaunchSection(world_size=self._config.workers),
             membership=MembershipSection(
@@ -365,7 +391,8 @@ class Campaign:
             if remaining - nodes.keys():
                 return None  # After a rollback of a voter's disk, so may an unreachable witness.
             return f"a majority of storage nodes lost their data: {names}"
-        if self._config.accept_bare_majority or has_quorum(record, dict.fromkeys(remaining, False)):
+        is_sufficient = has_quorum(record, dict.fromkeys(remaining, False))
+        if is_sufficient or self._proposer.accept_bare_majority:
             return None
         if any(report.confirmed for report in nodes.values()) and self._proposer.committed:
             return None

@@ -38,7 +38,10 @@ class CoordinatorContext:
         self.actions.append(Send(process_id, message))
 
     def log_event(self, name: str, **fields: object) -> None:
-        self.actions.append(self.events.add_event(self.clock.unix_time, name, fields))
+        self.events.add_event(self.clock.unix_time, name, fields)
+
+    def publish_events(self) -> None:
+        self.actions.extend(self.events.take_pending_events())
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self.actions.copy()

@@ -4,8 +4,9 @@ Their record would be written to all other nodes, which would then delete their 
 To ignore a node is always safe: the quorum rule treats it as unreachable.
 
 An original disk beside those of a copy that has run further cannot be told from an old image.
-Invariant: a disk that never ran the process which a record names for it makes a backup before it
-gets that record.
+Nor can it be told from a machine that was away, if the copy has run without its clone.
+Invariant: a disk makes a backup before it gets a record that names a process which it never ran, or
+that has a checkpoint of a launch which it has missed.
 """
 
 from collections import Counter
@@ -14,7 +15,7 @@ from statistics import median_low
 
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.quorum.lineage import Lineage, create_lineage
-from stepmark.quorum.messages import StorageReport
+from stepmark.quorum.messages import BackUpDirectory, StorageReport
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Version
 from stepmark.quorum.shutdown import find_wiped_members
@@ -46,11 +47,12 @@ class CopiedDisks:
         nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
         excluded = self._find_copies(now, reports, nodes)
         others = {node: report for node, report in nodes.items() if node not in excluded}
-        self.awaiting_backup = _find_nodes_without_backup(others, self._proposer)
+        requests = _choose_backups(others, self._proposer)
+        self.awaiting_backup = set(requests)
         if self.awaiting_backup and now - self._backup_request_time >= _BACKUP_RETRY_SECONDS:
             self._backup_request_time = now
             for node in sorted(self.awaiting_backup):
-                self._proposer.request_backup(nodes[node])
+                self._proposer.request_backup(nodes[node], requests[node])
         return excluded | self.awaiting_backup
 
     def _find_copies(self, now: float, reports: LiveNodes, nodes: LiveNodes) -> set[int]:
@@ -135,23 +137,36 @@ class CopiedDisks:
         )
 
 
-def _find_nodes_without_backup(nodes: LiveNodes, proposer: Proposer) -> set[int]:
-    """Return the nodes on whose disks the record that may be written to them has not run."""
+def _choose_backups(nodes: LiveNodes, proposer: Proposer) -> dict[int, BackUpDirectory]:
+    """Return a request for each node on whose disk the record that it may get has not run."""
     record = proposer.known
     restarted = [r for r in nodes.values() if not (r.confirmed or r.is_witness or r.has_backup)]
     if not (record and restarted):
-        return set()
+        return {}
     is_elected = proposer.phase in (ProposerPhase.WRITING_BACK, ProposerPhase.LEADING)
     if not is_elected and all(report.accepted < record.version for report in nodes.values()):
-        return set()  # No election of these nodes adopts record.
+        return {}  # No election of these nodes adopts record.
     process_ids = dict(record.other_process_ids) | record.member_process_ids
-    return {
-        report.node_id
-        for report in restarted
-        if process_ids.get(report.node_id)
-        not in (None, report.info.process_id, *report.process_ids)
-        and record.version.sequence > _get_last_unattested_sequence(report)
-    }
+    requests = {}
+    for report in restarted:
+        own_ids = (None, report.info.process_id, *report.process_ids)
+        is_attested = record.version.sequence > _get_last_unattested_sequence(report)
+        if is_attested and process_ids.get(report.node_id) not in own_ids:
+            requests[report.node_id] = BackUpDirectory()
+        elif _has_missed_launch(report, record):
+            requests[report.node_id] = BackUpDirectory(is_late=True)
+    return requests
+
+
+def _has_missed_launch(report: StorageReport, record: ControlRecord) -> bool:
+    """A disk that joins before the launch's first checkpoint gets the history that it has."""
+    newest = record.get_newest_checkpoint()
+    return (
+        report.newest_object is not None
+        and report.lineage.launch_generation < record.launch.first_generation
+        and newest is not None
+        and newest.generation > report.accepted.generation
+    )
 
 
 def _get_last_unattested_sequence(report: StorageReport) -> int:

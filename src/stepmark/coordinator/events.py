@@ -1,11 +1,13 @@
 """The events that a coordinator has logged, and the clock that labels them."""
 
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass
 
 from msgspec import to_builtins
 
 from stepmark.coordinator.live_timeline import LiveTimeline
+
+MAX_PENDING_EVENTS = 4096
 
 
 @dataclass(frozen=True)
@@ -14,10 +16,11 @@ class LogEvent:
 
     name: str
     fields: dict[str, object]
+    unix_time: float
 
 
 class WallClock:
-    """Labels events and checkpoints. No decision depends on it."""
+    """Labels events, checkpoints and new jobs. No timeout depends on it."""
 
     def __init__(self) -> None:
         self.unix_time_offset = 0.0
@@ -41,6 +44,8 @@ class EventLog:
         """The last that this coordinator has led."""
         self.counts: Counter[str] = Counter()
         self.live_timeline = LiveTimeline()
+        self.pending: deque[LogEvent] = deque(maxlen=MAX_PENDING_EVENTS)
+        """They wait for a quorum. Without one, a successor may have ended their generation."""
 
     def start_generation(self, generation: int) -> None:
         self.generation = generation
@@ -48,9 +53,15 @@ class EventLog:
     def continue_timeline(self, encoded: bytes) -> None:
         """Replace the timeline with one that another leader has stored."""
         self.live_timeline = LiveTimeline(encoded)
+        self.pending.clear()
 
-    def add_event(self, unix_time: float, name: str, fields: dict[str, object]) -> LogEvent:
+    def add_event(self, unix_time: float, name: str, fields: dict[str, object]) -> None:
         self.counts[name] += 1
         fields = {"generation": self.generation, **fields}
         self.live_timeline.add_event(unix_time, name, fields)
-        return LogEvent(name, to_builtins(fields))
+        self.pending.append(LogEvent(name, to_builtins(fields), unix_time))
+
+    def take_pending_events(self) -> list[LogEvent]:
+        events = list(self.pending)
+        self.pending.clear()
+        return events

@@ -56,6 +56,8 @@ CoordinatorMessage = (
     Report | RecordContent | ReadManifests | ManifestContents | FragmentsConfirmed | Command
 )
 LEASE_SECONDS = 15.0
+REQUEST_TIMEOUTS = 1.5
+"""Without a leader, a request that nobody repeats lasts for one failover, in failure timeouts."""
 
 
 class CoordinatorMachine:
@@ -89,6 +91,7 @@ class CoordinatorMachine:
             archived,
             coordinator_count,
             archive_error,
+            context.clock,
         )
         self._committed_outcome = CommittedOutcome(context)
         self._recorder = FailureRecorder(context)
@@ -143,9 +146,13 @@ class CoordinatorMachine:
         is_own = report.info.process_id == self.context.info.process_id
         if is_own or self.other_jobs.filter_report(report_time, report):
             return False
-        if isinstance(report, CoordinatorReport) and report.has_quorum and not self.leader:
-            cutoff_time = report_time - self.context.config.failure_timeout
-            self._operations.discard_undelivered_requests(report, cutoff_time)
+        if not self.proposer.is_incumbent:
+            if isinstance(report, CoordinatorReport) and report.has_quorum:
+                self._operations.observe_leader(report)
+                cutoff_time = report_time - self.context.config.failure_timeout
+                self._operations.discard_undelivered_requests(cutoff_time)
+            if self._proves_election(report):
+                self._campaign.observe_other_leader()
         return self.registry.add_report(report_time, report)
 
     def set_lacks_reports(self, lacks_reports: bool) -> None:
@@ -174,6 +181,7 @@ class CoordinatorMachine:
         registry.remove_silent_processes(now, awaited, self._read_time)
         self.other_jobs.remove_silent_processes(now)
         context.leases.remove_expired_leases(now)
+        self._expire_requests(now)
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.set_coordinators((context.info.address, *addresses))
         may_start_election = self._handover.may_start_election(now, proposer.known)
@@ -210,7 +218,7 @@ class CoordinatorMachine:
         """Return the heartbeat for the other coordinators."""
         self._report_count += 1
         has_quorum = self._clock is not None and self._has_quorum(self._clock)
-        registry, join_addresses = self.registry, self._get_recorded_coordinators().join_addresses
+        registry, join_addresses = self.registry, self._get_announced_coordinators().join_addresses
         return CoordinatorReport(
             self.context.info,
             self._report_count,
@@ -220,7 +228,7 @@ class CoordinatorMachine:
             self._campaign.may_create_job(),
             self._operations.stop_requested,
             tuple(drain for drain in self._operations.list_drains() if not drain.is_forced),
-            is_listed=bool(self._join_addresses),
+            join_addresses=self._join_addresses,
             job_join_digest=digest_join_list(join_addresses) if join_addresses else 0,
             is_stable=has_quorum and self.may_be_stable(),
             generation=self.proposer.generation if has_quorum else 0,
@@ -228,7 +236,7 @@ class CoordinatorMachine:
 
     def list_report_addresses(self) -> tuple[Address, ...]:
         """Return where create_report goes. Empty hosts of the recorded --join learn of the job."""
-        recorded = self._get_recorded_coordinators()
+        recorded = self._get_announced_coordinators()
         live = (report.info.address for report in self.registry.coordinators.values())
         return (*live, *recorded.appointed, *recorded.join_addresses)
 
@@ -294,7 +302,7 @@ class CoordinatorMachine:
         status = JobStatus(
             state="failed" if campaign.unrecoverable.message else state,
             message=campaign.message,
-            loss=campaign.find_loss(),
+            loss=None if self._lacks_reports else campaign.find_loss(),
             generation=record.version.generation if record else 0,
             step=record.get_reached_step() if record else 0,
             committed_step=checkpoint.step if checkpoint else 0,
@@ -310,7 +318,7 @@ class CoordinatorMachine:
             drains=record.membership.drains if record else (),
             coordinators=self.proposer.coordinators,
             appointed_coordinators=self._list_appointed_coordinators(),
-            successors=tuple(self._get_recorded_coordinators().successors.values()),
+            successors=self._list_successors(),
             counters=counters | context.measurements.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
             superseded_launch_ids=campaign.unrecoverable.launch_ids,
@@ -335,9 +343,23 @@ class CoordinatorMachine:
             status = replace(status, profile=get_profile(self.leader))
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
 
-    def _get_recorded_coordinators(self) -> CoordinatorSet:
-        known = self.proposer.known
-        return known.membership.coordinators if known else CoordinatorSet()
+    def _proves_election(self, report: Report) -> bool:
+        """Whether report shows that the job has had a leader since this launcher started."""
+        if not report.job_id or report.job_id != self.registry.job_id:
+            return False
+        if isinstance(report, StorageReport):
+            return report.confirmed and report.info.launch_id == self.context.info.launch_id
+        return isinstance(report, CoordinatorReport) and report.has_quorum
+
+    def _list_successors(self) -> tuple[Address, ...]:
+        record = self._campaign.find_current_record()
+        return tuple(record.membership.coordinators.successors.values()) if record else ()
+
+    def _get_announced_coordinators(self) -> CoordinatorSet:
+        """The addresses of another launch may belong to another job by now."""
+        record = self._campaign.find_current_record()
+        is_own = record and is_launch_recorded(self.context, record)
+        return record.membership.coordinators if record and is_own else CoordinatorSet()
 
     def _list_appointed_coordinators(self) -> tuple[Address, ...]:
         """A new leader is among them before its first write names it."""
@@ -380,6 +402,16 @@ class CoordinatorMachine:
         self._clock = now
         self.context.clock.observe_time(now)
 
+    def _expire_requests(self, now: float) -> None:
+        operations = self._operations
+        if not operations.has_undelivered_requests():
+            return
+        if self._has_quorum(now):
+            operations.observe_own_quorum()
+        else:
+            lifetime = REQUEST_TIMEOUTS * self.context.config.failure_timeout
+            operations.discard_undelivered_requests(now - lifetime)
+
     def _advance_term(self, now: float) -> None:
         proposer, record = self.proposer, self.proposer.committed
         assert record
@@ -388,6 +420,8 @@ class CoordinatorMachine:
         job_conflict = self.other_jobs.find_conflict(now, record, is_creator)
         decision = term.advance_term(now, record, job_conflict)
         decision = self._handover.revise_decision(now, decision, record, self._has_quorum)
+        if self.context.events.pending and self._has_quorum(now):
+            self.context.publish_events()
         if decision is LeaderDecision.START_GENERATION:
             attempt = term.open_attempt
             proposer.start_generation(proposer.generation + 1, attempt.key if attempt else None)

@@ -168,7 +168,7 @@ class CoordinatorNode:
         self._polled_status = None
         for action in self._connections.handle_tick(now):
             if isinstance(action, LogEvent):
-                entry = {"time": time.time(), "event": action.name}
+                entry = {"time": action.unix_time, "event": action.name}
                 future = self._event_writer.submit(self._append_event, entry | action.fields)
                 future.add_done_callback(Future.result)  # Logs an unexpected exception.
             elif isinstance(action, Publish):
@@ -177,6 +177,8 @@ class CoordinatorNode:
                 action.key.send(*action.messages)
 
     def _append_event(self, entry: dict[str, object]) -> None:
+        if not self._config.owns_run_directory():
+            return
         try:
             path, data = Path(self._config.run_dir, EVENT_LOG_NAME), msgspec.json.encode(entry)
             append_to_log(path, data + b"\n", MAX_EVENT_LOG_BYTES, must_sync=True)

@@ -36,6 +36,8 @@ class Operations:
         """The last generation in which each was sent."""
         self._receive_times: dict[_Request, float] = {}
         """When each stop or unforced drain last arrived."""
+        self._delivered_requests: set[_Request] = set()
+        """Those of _receive_times that the last leader with a quorum had."""
         self._first_times: dict[_Request, float] = {}
         """When each request first arrived."""
 
@@ -67,19 +69,33 @@ class Operations:
             if command.action in ("stop", "drain") and not command.is_forced:
                 self._receive_times[request] = now
 
-    def discard_undelivered_requests(self, leader: CoordinatorReport, cutoff_time: float) -> None:
-        """Drop the requests that leader lacks, and that no sender has repeated since cutoff_time.
+    def observe_leader(self, leader: CoordinatorReport) -> None:
+        """Note which requests another coordinator has, which leads a quorum."""
+        self._delivered_requests = {
+            request
+            for request in self._receive_times
+            if (
+                leader.stop_requested
+                if request.command.action == "stop"
+                else Drain(request.command.machine, request.launch_id, False)
+                in leader.requested_drains
+            )
+        }
+
+    def observe_own_quorum(self) -> None:
+        self._delivered_requests = set(self._receive_times)
+
+    def has_undelivered_requests(self) -> bool:
+        return not self._delivered_requests.issuperset(self._receive_times)
+
+    def discard_undelivered_requests(self, cutoff_time: float) -> None:
+        """Drop those that no leader has confirmed, and no sender has repeated since cutoff_time.
 
         Their commands have failed, so they must not take effect at a later failover.
         """
-        for request, receive_time in self._receive_times.items():
-            command, launch_id = request
-            is_delivered = (
-                leader.stop_requested
-                if command.action == "stop"
-                else Drain(command.machine, launch_id, False) in leader.requested_drains
-            )
-            if not is_delivered and receive_time < cutoff_time:
+        for request in self._receive_times.keys() - self._delivered_requests:
+            if self._receive_times[request] < cutoff_time:
+                del self._receive_times[request]
                 self._requests.pop(request, None)
 
     def discard_ended_requests(self, record: ControlRecord) -> None:

@@ -1,5 +1,6 @@
 """Keeps the processes of other jobs, which share this job's token and addresses, out of it."""
 
+import random
 from collections import Counter
 
 from stepmark.coordinator.registry import Registry, Report, get_job_id
@@ -8,6 +9,17 @@ from stepmark.protocol.control import CoordinatorReport
 from stepmark.protocol.text import join_names
 from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import ControlRecord
+
+MAX_RANDOM_JOB_ID = 1 << 62
+"""Of release 0.5.0 and earlier."""
+
+
+def create_job_id(unix_time: float, rng: random.Random) -> int:
+    """Return an id above those of the jobs that this host has created before.
+
+    Bit 62 is set, and is followed by 32 bits of seconds and 30 random ones.
+    """
+    return MAX_RANDOM_JOB_ID | int(unix_time) % (1 << 32) << 30 | rng.getrandbits(62) >> 32
 
 
 class OtherJobs:
@@ -47,17 +59,26 @@ class OtherJobs:
         return tuple(sorted({report.info.machine for report in self._list_reports()}))
 
     def find_conflict(self, now: float, record: ControlRecord, is_creator: bool) -> str:
-        """Return why the job should not have been created, if machines that came late show it."""
+        """Return why the job should not have been created, if machines that came late show it.
+
+        Both jobs may be in their first launch. The later one yields: that of the process which has
+        just created it, which is_creator tells, or else the one with the higher id.
+        """
         origin_id = record.archive.origin[0] if record.archive.origin else 0
         reports = [report for report in self._list_reports() if get_job_id(report) != origin_id]
         has_committed = any(checkpoint.generation for checkpoint in record.checkpoints)
-        rivals = _list_rivals(self._list_reports())
+        is_first_launch = record.job_id > MAX_RANDOM_JOB_ID and not record.launch.is_resume
+        rivals = [
+            report
+            for report in _list_rivals(self._list_reports())
+            if is_creator or (is_first_launch and get_job_id(report) < record.job_id)
+        ]
         missing_count = record.world_size - len(self._registry.agents)
         is_short = 0 < missing_count <= sum(isinstance(r, AgentReport) for r in reports)
         is_short &= not has_committed
         self._shortage_time = (self._shortage_time or now) if is_short else None
         is_blocked = now - (self._shortage_time or now) > self._failure_timeout
-        if not (is_blocked or (is_creator and rivals)):
+        if not (is_blocked or rivals):
             return ""
         machines = join_names({report.info.machine for report in reports + rivals})
         return (

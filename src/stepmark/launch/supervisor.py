@@ -61,6 +61,11 @@ def _add_memory(config: NodeConfig) -> NodeConfig:
     return replace(config, memory=AgentMemory(buffers, index, digests, disk_files))
 
 
+def _bind_node(config: NodeConfig, job_id: int) -> NodeConfig:
+    job = replace(config.job, create=False, accept_bare_majority=False)
+    return replace(config, job=job, job_id=job_id)
+
+
 def _create_disk_files(directory: str) -> tuple[int, ...]:
     """They stay empty while the machine has enough memory, and vanish with the launcher."""
     with suppress(OSError), ExitStack() as stack:
@@ -116,7 +121,8 @@ class Supervisor:
         self._log_descriptor = log_descriptor
         self._selector = selectors.DefaultSelector()
         self._lease = lease
-        self._job_id = 0
+        self._job_id: int | None = None
+        """None until bind_nodes."""
         self._poll_callback: Callable[[], None] | None = None
         self._suspension_check_time = self._lease_check_time = 0.0
 
@@ -165,21 +171,21 @@ class Supervisor:
             slot.start_time = time.monotonic() + slot.restart_delay
 
     def add_node(self, config: NodeConfig) -> None:
-        config = replace(config, job_id=self._job_id or config.job_id)
+        if self._job_id is not None:
+            config = _bind_node(config, self._job_id or config.job_id)
         self._slots.append(_Slot(_add_memory(config)))
 
     def remove_node(self, name: str) -> None:
         self._stop_slots([slot for slot in self._slots if slot.config.name == name], 0.0)
 
     def bind_nodes(self, job_id: int) -> None:
-        """The job exists, so a coordinator that restarts must never create it again.
+        """The job has had a leader, so --create and --accept-bare-majority are spent.
 
         A node that restarts accepts only job_id, unless that is 0.
         """
         self._job_id = job_id
         for slot in self._slots:
-            job = replace(slot.config.job, create=False)
-            slot.config = replace(slot.config, job=job, job_id=job_id)
+            slot.config = _bind_node(slot.config, job_id)
 
     def stop_nodes(
         self, roles: Collection[ProcessRole], timeout_seconds: float = EXIT_TIMEOUT_SECONDS

@@ -1,6 +1,7 @@
 """Settings of a job, and of one of its processes."""
 
 import math
+import os
 import sys
 from collections.abc import Iterable
 from typing import Literal
@@ -38,6 +39,8 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     storage_nodes: int = 5
     coordinator_count: int = 3
     create: bool = False
+    create_deadline: float | None = None
+    """The Unix time at which `create` expires."""
     archive_url: str | None = None
     archive_step: int | None = None
     """With archive_url, the checkpoint that the job is created from."""
@@ -197,6 +200,12 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     """Of a coordinator whose machine is one of `coordinators`."""
     address_file: int | None = None
     """The descriptor that read_coordinators reads. A local cluster has none."""
+    lease_marker: str | None = None
+    """See DirectoryLease.marker_path."""
+
+    def owns_run_directory(self) -> bool:
+        """A node may outlive its suspended launcher's directory, whose path another job gets."""
+        return self.lease_marker is None or os.path.exists(self.lease_marker)
 
     def read_coordinators(self) -> tuple[Address, ...]:
         """Return the addresses that the launcher knows now, which may be none. It never blocks."""

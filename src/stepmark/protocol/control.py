@@ -30,14 +30,19 @@ class CoordinatorReport(Struct, frozen=True, tag=True):
     """It would create a job on empty nodes, so no other coordinator may report their data lost."""
     stop_requested: bool = False
     requested_drains: tuple[Drain, ...] = ()
-    is_listed: bool = False
-    """Its machine is one of the first hosts of its --join, so its launcher never stops it."""
+    join_addresses: tuple[Address, ...] = ()
+    """The first hosts of its --join, if its machine is one of them."""
     job_join_digest: int = 0
     """Of the --join in the job's record. The sender's machine may have joined through another."""
     is_stable: bool = False
     """It leads a running launch that has its agents, so the standbys need no reports."""
     generation: int = 0
     """The one that it leads with a quorum."""
+
+    @property
+    def is_listed(self) -> bool:
+        """Whether its launcher never stops it."""
+        return bool(self.join_addresses)
 
 
 class CoordinatorList(Struct, frozen=True, tag=True):

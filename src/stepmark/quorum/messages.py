@@ -162,7 +162,10 @@ class ManifestContents(Struct, frozen=True, tag=True):
 
 
 class BackUpDirectory(Struct, frozen=True, tag=True):
-    """Asks a node to keep its files, because the job's record has run on another disk since."""
+    """Asks a node to keep its files, because the record may have run on another disk since."""
+
+    is_late: bool = False
+    """The disk has only missed a launch, which is routine. It keeps one such backup."""
 
 
 class ReadRecord(Struct, frozen=True, tag=True):

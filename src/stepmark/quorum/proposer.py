@@ -124,6 +124,9 @@ class Proposer:
     def set_minimum_sequence(self, sequence: int) -> None:
         self.minimum_sequence = sequence
 
+    def expire_bare_majority(self) -> None:
+        self.accept_bare_majority = False
+
     def set_coordinators(self, addresses: Iterable[Address]) -> None:
         self.coordinators = tuple(sorted(set(addresses)))
 
@@ -169,8 +172,8 @@ class Proposer:
             self._send(holders[self._probe % len(holders)].info.process_id, ReadRecord())
         return None
 
-    def request_backup(self, report: StorageReport) -> None:
-        self._send(report.info.process_id, BackUpDirectory())
+    def request_backup(self, report: StorageReport, request: BackUpDirectory) -> None:
+        self._send(report.info.process_id, request)
 
     def observe_disks(self, nodes: LiveNodes) -> None:
         """nodes are all live nodes. The write-back overwrites the evidence that it relies on."""
@@ -325,7 +328,8 @@ class Proposer:
                 if self.phase is ProposerPhase.LEADING:  # This write confirms moved disks too.
                     self._shutdown_quorum = set()
                 self.phase, self.is_incumbent = ProposerPhase.LEADING, True
-                self.accept_bare_majority &= not self._has_confirmed_quorum(record, nodes)
+        if self.accept_bare_majority and self.is_incumbent and self.committed:
+            self.accept_bare_majority = not self._has_confirmed_quorum(self.committed, nodes)
 
     def send_messages(self, now: float, nodes: LiveNodes) -> None:
         """Send whatever is new, and repeat what is unanswered. Silent nodes get nothing."""

@@ -385,6 +385,8 @@ class LaunchSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     """It differs from ControlRecord.get_worker_count while the launch tries a resize."""
     first_generation: int = 0
     """The first generation of the newest launch."""
+    is_resume: bool = False
+    """An earlier launch has created the job. Before version 7, it is always False."""
     launch_ids: tuple[int, ...] = ()
     """Of the launchers that take part in it."""
     allowed_changes: tuple[str, ...] = ()

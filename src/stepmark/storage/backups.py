@@ -9,13 +9,19 @@ from stepmark.quorum.record import Version
 from stepmark.storage.control_files import COMMITTED_FILE, STATE_FILE
 from stepmark.storage.manifest_directory import MANIFEST_DIRECTORY
 
+_LATE_PREFIX = "backup-late-"
 
-def create_backup(data_dir: Path, staging_dir: Path, version: Version) -> Path:
+
+def create_backup(
+    data_dir: Path, staging_dir: Path, version: Version, is_late: bool = False
+) -> Path:
     """Return a durable subdirectory of data_dir that is a storage directory as of version.
 
     It shares its files with data_dir, where none with a second link is modified in place.
+    A backup with is_late replaces the previous one of that kind. Nothing deletes the others.
     """
-    backup_dir = data_dir / f"backup-g{version.generation}-s{version.sequence}"
+    prefix = _LATE_PREFIX if is_late else "backup-"
+    backup_dir = data_dir / f"{prefix}g{version.generation}-s{version.sequence}"
     if not backup_dir.exists():
         partial_dir = staging_dir / "backup"
         shutil.rmtree(partial_dir, ignore_errors=True)
@@ -29,6 +35,9 @@ def create_backup(data_dir: Path, staging_dir: Path, version: Version) -> Path:
         sync_directory(partial_dir)
         partial_dir.rename(backup_dir)
     sync_directory(data_dir)
+    for path in data_dir.glob(f"{_LATE_PREFIX}*") if is_late else ():
+        if path != backup_dir:  # After a crash, no part of it may remain under its name.
+            shutil.rmtree(path.rename(staging_dir / path.name), ignore_errors=True)
     return backup_dir
 
 

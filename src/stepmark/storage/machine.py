@@ -56,6 +56,7 @@ class CreateBackup:
     """Durably keep the directory's contents as of version, then call handle_backup_finished."""
 
     version: Version
+    is_late: bool
 
 
 @dataclass(frozen=True)
@@ -181,7 +182,7 @@ class StorageMachine:
                 self._is_backing_up or self._has_backup or acceptor.confirmed
             ):
                 self._is_backing_up = True
-                return [CreateBackup(acceptor.durable.accepted)]
+                return [CreateBackup(acceptor.durable.accepted, message.is_late)]
             case ReadManifests() if not self.check_access(message.job_id, None):
                 return [ServeManifests(message)]
             case ManifestContents():

@@ -212,7 +212,7 @@ class StorageNode:
         self._dispatch_event(partial(self._machine.handle_persisted, state=persisted, error=error))
 
     async def _create_backup(self, action: CreateBackup) -> None:
-        arguments = (self._data_dir, self._staging_dir, action.version)
+        arguments = (self._data_dir, self._staging_dir, action.version, action.is_late)
         try:
             path = await asyncio.wrap_future(self._state_writer.submit(create_backup, *arguments))
         except OSError as error:
@@ -220,9 +220,10 @@ class StorageNode:
             self._warnings.log_warning("cannot back up %s: %s", self._data_dir, error)
         else:
             logger.warning(
-                "%s is an old image, or the job runs on directories from a copy; its contents "
+                "%s %s, or the job runs on directories from a copy; its contents "
                 "are kept in %s, which you can delete if the job's history is the right one",
                 self._data_dir,
+                "has missed the start of this launch" if action.is_late else "is an old image",
                 path,
             )
         handle = partial(self._machine.handle_backup_finished, has_succeeded=path is not None)

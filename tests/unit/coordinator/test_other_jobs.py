@@ -1,8 +1,11 @@
 """Machines that were cut off while empty ones created a job show that it already existed."""
 
-import pytest
+import random
 
-from stepmark.coordinator.other_jobs import OtherJobs
+import pytest
+from msgspec.structs import replace
+
+from stepmark.coordinator.other_jobs import OtherJobs, create_job_id
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.control import CoordinatorReport
 from stepmark.quorum.acceptor import AcceptorState
@@ -53,3 +56,22 @@ def test_job_from_an_archive_yields_to_its_running_origin_after_its_own_commit()
     leader = CoordinatorReport(create_info(1), 1, 1, EARLIER.job_id, has_quorum=True)
     assert other_jobs.filter_report(1.0, leader)
     assert "host1 with the same --join" in other_jobs.find_conflict(1.0, CONTINUED, is_creator=True)
+
+
+@pytest.mark.parametrize(
+    ("other_unix_time", "is_first_launch", "has_conflict"),
+    [(1.8e9 - 3, True, True), (None, True, True), (1.8e9 + 3, True, False), (1e9, False, False)],
+)
+def test_later_job_yields_in_its_first_launch_after_a_failover(
+    other_unix_time, is_first_launch, has_conflict
+):
+    """An other_unix_time of None stands for the highest id that release 0.5.0 could draw."""
+    rng, registry = random.Random(0), Registry(1.0)
+    other_id = create_job_id(other_unix_time, rng) if other_unix_time else 1 << 62
+    record = replace(NEW, job_id=create_job_id(1.8e9, rng))
+    registry.bind_job(record.job_id)
+    other_jobs = OtherJobs(create_info(11), registry, 1.0)
+    leader = CoordinatorReport(create_info(1), 1, 1, other_id, has_quorum=True)
+    assert other_jobs.filter_report(1.0, leader)
+    record = record.replace_launch(is_resume=not is_first_launch)
+    assert bool(other_jobs.find_conflict(1.0, record, is_creator=False)) == has_conflict

@@ -239,3 +239,12 @@ def test_failed_delete_keeps_no_other_fragment_and_is_retried(store, tmp_path):
     obstacle.rmdir()
     store.delete([])
     assert not store.list_fragments()
+
+
+def test_late_backup_replaces_only_the_previous_late_one(store):
+    staging_dir = fence_earlier_writers(store.data_dir)
+    for generation, is_late in enumerate([True, False, True, False, True]):
+        create_backup(store.data_dir, staging_dir, Version(generation, 0), is_late)
+    names = {path.name for path in store.data_dir.glob("backup-*")}
+    assert names == {"backup-g1-s0", "backup-g3-s0", "backup-late-g4-s0"}
+    assert not any(staging_dir.iterdir())

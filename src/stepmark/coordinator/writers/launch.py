@@ -62,6 +62,7 @@ class LaunchWriter:
     def _start_launch(self, record: ControlRecord) -> ControlRecord:
         return record.replace_launch(
             first_generation=record.version.generation,
+            is_resume=bool(record.launch.first_generation),
             launch_ids=list_launcher_ids(self._context),
             allowed_changes=self._context.config.allowed_changes,
             environment=None,

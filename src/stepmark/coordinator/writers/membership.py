@@ -26,12 +26,18 @@ class MembershipWriter:
         updated = membership.update_record(
             inputs.committed, inputs.nodes, drains.plan, inputs.is_stopping
         )
-        if not inputs.has_ended:  # The machines then exit, or their voters start a coordinator.
+        if record.launch.first_generation != inputs.committed.launch.first_generation:
+            # The previous launch's hosts may get another job.
+            previous = updated.membership.coordinators
+            updated = updated.replace_membership(coordinators=replace(previous, join_addresses=()))
+        if inputs.has_ended:  # The machines then exit, or their voters start a coordinator.
+            coordinators = self._appointments.follow_served_job(updated)
+        else:
             ranks = inputs.group.assignments if inputs.group else ()
             coordinators = self._appointments.choose_coordinators(
                 inputs.now, updated, drains.plan.drains, ranks
             )
-            updated = updated.replace_membership(coordinators=coordinators)
+        updated = updated.replace_membership(coordinators=coordinators)
         return drains.update_record(
             replace(record, membership=updated.membership),
             inputs.storage,
