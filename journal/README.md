@@ -22,6 +22,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [voters.md](voters.md) | Which nodes vote; the simulator's seeds with uneven domains and copied disks |
 | [churn.md](churn.md) | What grows while machines come and go |
 | [launches.md](launches.md) | The lifetime of `--allow-change` and of requests; recording lost variables |
+| [accepted-launches.md](accepted-launches.md) | What a refused command may change |
 | [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
 | [encryption.md](encryption.md) | Encryption by default |
 | [waits.md](waits.md) | Every wait, and what ends it |

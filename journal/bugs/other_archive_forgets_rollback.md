@@ -9,7 +9,7 @@ another `--archive`, or after a move of the archive's directory.
 current launch has committed a step or finished. Deferring every copy to an unknown URL was rejected: it would leave a new archive
 [without its last copy](rollback_skips_last_copy.md).
 
-**Tests.** `test_refused_launch_applies_no_rollback_to_an_archive_at_another_url`, and `test_refused_launch_after_a_rollback_fills_a_new_archive`
+**Tests.** `test_refused_launch_applies_no_rollback_to_an_archive_at_another_url`, and `test_launch_without_a_commit_after_a_rollback_fills_a_new_archive`
 as a guard. Both scripts hold, also with `--commit`.
 
 **Cost.** The dropped copy leaves its writer file. A commit of 0.3.0 does not end the deferral. See also

@@ -238,5 +238,5 @@ def test_part_that_is_damaged_beyond_repair_stops_the_job_and_is_named():
         cluster.delete_fragments(host.disk, (f for f in host.disk.fragments if f.key == key))
     cluster.relaunch_job()
     cluster.run_until(lambda: cluster.checker.newest.outcome)
-    assert "rank 1 at step 4: cannot restore" in cluster.checker.newest.outcome.message
+    assert "rank 1 at step 4: cannot restore" in cluster.checker.newest.outcome.refusal
     assert cluster.get_committed_step() == 4

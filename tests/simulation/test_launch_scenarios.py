@@ -23,7 +23,7 @@ def run_until_outcome(cluster):
     version = cluster.checker.newest.version
     cluster.run_until(lambda: (r := cluster.checker.newest).version > version and not r.outcome)
     cluster.run_until(lambda: cluster.checker.newest.outcome)
-    return cluster.checker.newest.outcome
+    return cluster.checker.newest.outcome.get_launch_outcome()
 
 
 def run_until_assignment(cluster):

@@ -141,7 +141,7 @@ def test_power_loss_after_the_commit_leaves_the_new_job_without_a_checkpoint_of_
     assert len(cluster.checker.newest.checkpoints[-1].parts) == 4
     relaunch_job(cluster, 4)
     cluster.run_until(lambda: cluster.checker.newest.outcome)
-    assert "the job has a worker count of 3" in cluster.checker.newest.outcome.message
+    assert "the job has a worker count of 3" in cluster.checker.newest.outcome.refusal
     relaunch_job(cluster, 3)
     cluster.run_to_end()
     assert len(cluster.list_events("resize")) == 1

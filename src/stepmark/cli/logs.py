@@ -11,7 +11,7 @@ from typer import Option
 from stepmark.cli.display import escape_controls
 from stepmark.cli.inspect import JsonFlag
 from stepmark.cli.options import open_job_or_archive, use_options
-from stepmark.errors import redact_credentials
+from stepmark.errors import UsageError, redact_credentials
 from stepmark.parts.archive import open_archive
 from stepmark.protocol.logs import LogEntry
 from stepmark.reader.job import Job
@@ -30,8 +30,9 @@ def show_logs(
     ] = None,
 ) -> None:
     """Print what the ranks have printed on any machine, with steps and times."""
-    if archive := None if copy_to is None else open_archive(copy_to):
-        archive.read_newest_record()  # Refuses any other directory.
+    archive = None if copy_to is None else open_archive(copy_to)
+    if archive and archive.read_newest_record().job_id != job.get_view().record.job_id:
+        raise UsageError(f"{copy_to} is the archive of another job; pass this job's archive")
     with closing(SortedLogs()) as logs:
         with keep_readable(job):
             collect_logs(job, rank, logs)

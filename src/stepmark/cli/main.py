@@ -99,7 +99,16 @@ def main() -> None:
     _buffer_standard_output()
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.
     try:
-        app(prog_name="stepmark")
+        try:
+            app(prog_name="stepmark")
+        except SystemExit as request:  # Every command ends this way.
+            if not request.code:
+                sys.stdout.flush()
+            _discard_unwritable_output()
+            raise
+    except BrokenPipeError:
+        _discard_unwritable_output()
+        sys.exit(1)
     except Exception as error:
         if not (isinstance(error, StepmarkError | OSError | MemoryError) or describe_limit(error)):
             raise

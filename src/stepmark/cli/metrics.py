@@ -11,6 +11,8 @@ from typer import Option
 from stepmark.cli.options import AcceptLostOutput, open_job_or_archive, use_options
 from stepmark.errors import UsageError
 from stepmark.monitoring import metric_files
+from stepmark.parts.external_directory import check_local_destination
+from stepmark.protocol.config import EVENT_LOG_NAME
 from stepmark.protocol.control import JobStatus
 from stepmark.reader.job import Job
 from stepmark.reader.metrics import iterate_job_metrics
@@ -66,6 +68,10 @@ def write_metrics(
         raise UsageError(f"--port serves Prometheus metrics; omit it or --format {file_format}")
     if file_format is MetricFormat.TENSORBOARD and output is None:
         raise UsageError("--format tensorboard needs a directory; pass --output")
+    if output:
+        check_local_destination("--output", output)
+    if output and run_dir and output.resolve() == (run_dir / EVENT_LOG_NAME).resolve():
+        raise UsageError(f"--output {output} is the job's event log")
     with ExitStack() as stack:
         stack.enter_context(keep_readable(job))
         stack.enter_context(job.extend_timeouts(SILENCE_TIMEOUT_SECONDS if follow else 0.0))

@@ -13,7 +13,7 @@ from typer import Option
 from stepmark.cli.help_panels import ARCHIVE, CLUSTER, FAILURES, RESUME, SECURITY, TUNING
 from stepmark.errors import UsageError
 from stepmark.parts.archive import open_archive
-from stepmark.parts.external_directory import check_destination_url
+from stepmark.parts.external_directory import check_destination_url, normalize_url
 from stepmark.protocol.config import MAX_DATA_FRAGMENTS, MAX_PARITY_FRAGMENTS, JobConfig
 from stepmark.quorum.launch_options import MAX_KEEP_COUNT, MIN_KEEP_COUNT
 from stepmark.reader.archive import ArchiveJob
@@ -297,7 +297,7 @@ def create_job_config(
 def parse_archive_url(url: str) -> str:
     open_archive(url)  # Refuses credentials, and a protocol whose backend is not installed.
     check_destination_url(url)
-    return url.rstrip("/") if "://" in url else str(Path(url).expanduser().absolute())
+    return normalize_url(url)
 
 
 def _create_file_option(description: str, variable: str, panel: str | None = SECURITY) -> Any:

@@ -33,7 +33,6 @@ from stepmark.cli.options import (
 from stepmark.cli.streams import is_terminating, write_line
 from stepmark.errors import UsageError
 from stepmark.launch.plan import LaunchPlan, MachineOptions, plan_local_cluster, plan_machine
-from stepmark.parts.archive import read_archive_record
 from stepmark.protocol.config import MAX_COORDINATORS, MINIMUM_VOTERS, JobConfig
 from stepmark.transport.handshake import Credentials
 
@@ -221,9 +220,6 @@ def run_machine(
 def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
     from stepmark.launch.launcher import run_launch  # Slow to import.
 
-    if plan.job.create and plan.job.archive_url and not plan.machine:
-        # An empty machine may join a job that exists, and that needs the archive no more.
-        read_archive_record(plan.job.archive_url, plan.job.archive_step)
     try:
         with ProgressDisplay(ArchiveAdvice(plan.job, sys.argv[1:])) as display:
             status = run_launch(plan, display, keep_serving, is_terminating=is_terminating)

@@ -33,13 +33,15 @@ from stepmark.cli.options import (
 from stepmark.cli.run import TARGET_HELP, Arguments
 from stepmark.errors import StepmarkError, UsageError, redact_credentials
 from stepmark.files import write_private_file
+from stepmark.parts.external_directory import check_local_destination
 from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
 from stepmark.protocol.logs import get_rotated_path
 from stepmark.protocol.text import join_names
+from stepmark.protocol.timeline import Timeline
 from stepmark.protocol.timeline_builder import build_timeline, load_timeline
 from stepmark.quorum.record import ControlRecord
 from stepmark.reader.disk import find_highest_record
-from stepmark.reader.job import Job
+from stepmark.reader.job import Job, create_stored_status
 from stepmark.reader.retention import keep_readable
 from stepmark.transport.handshake import Credentials
 
@@ -168,6 +170,7 @@ def write_report(
 ) -> None:
     """Write an HTML page with a timeline of steps, commits and failures, and the lost time."""
     paths = [*(events or ()), *(more_events or ())]  # `--events logs/*` gives several values.
+    check_local_destination("--output", output)
     own_logs = [run_dir / EVENT_LOG_NAME] if run_dir else []
     if output.resolve() in map(Path.resolve, paths + own_logs):
         raise UsageError(f"--output {output} is one of the event logs")
@@ -176,36 +179,36 @@ def write_report(
             raise UsageError("--events excludes --join and --archive")
         job = connect_job_or_archive(credentials, run_dir, join, archive)
         view = job.get_view()
-        page = _render_record(view.record, source, _render_values(lambda: job), view.live_timeline)
+        values = _read_job(lambda: job)[1]
+        page = _render_record(view.record, source, values, view.live_timeline)
     else:
         record = _find_machine_record(run_dir) if run_dir and not paths else None
-        values = _render_values(lambda: Job.open_directory(run_dir)) if run_dir else {}
+        committed, values = (
+            _read_job(lambda: Job.open_directory(run_dir)) if run_dir else (None, {})
+        )
         if run_dir and record:
-            page = _render_record(record, run_dir.resolve().name, values)
+            page = _render_record(committed or record, run_dir.resolve().name, values)
         else:
-            page = _render_event_logs(paths, run_dir, values)
+            page = _render_event_logs(paths, run_dir, committed, values)
     write_private_file(output, page.encode(errors="replace"))
     print(escape_controls(f"wrote {output}"))
 
 
-def _render_values(open_job: Callable[[], Job]) -> dict[str, str]:
-    """Return the sections with the job's own values. The others need no readable job."""
+def _read_job(open_job: Callable[[], Job]) -> tuple[ControlRecord | None, dict[str, str]]:
+    """Return the record, and the sections with the job's own values. The others need neither."""
     from stepmark.monitoring.metric_charts import MAX_READ_BYTES, render_metrics
-    from stepmark.monitoring.report import render_non_finite
     from stepmark.reader.metrics import iterate_job_metrics, select_first_ranks
 
-    sections = {}
+    record = None
     try:
         with closing(open_job()) as job, keep_readable(job):
             record = job.get_view().record
-            if (newest := record.get_newest_checkpoint()) and newest.non_finite:
-                sections["Values that were not finite"] = render_non_finite(newest.non_finite)
             ranks, has_more = select_first_ranks(record, MAX_READ_BYTES)
             charts = render_metrics(iterate_job_metrics(job, record, ranks), ranks, has_more)
     except (StepmarkError, OSError) as error:
         print(escape_controls(f"warning: the report has no metrics: {error}"), file=sys.stderr)
-        return sections
-    return sections | ({"Metrics": charts} if charts else {})
+        return record, {}
+    return record, {"Metrics": charts} if charts else {}
 
 
 def _find_machine_record(run_dir: Path) -> ControlRecord | None:
@@ -225,14 +228,26 @@ def _render_record(
     timeline = load_timeline(live_timeline or record.diagnostics.timeline)
     if not timeline.launch_count:
         raise UsageError(f"the job at {name} has no stored history yet; use --events")
-    if record.outcome:
-        timeline.message = record.outcome.message
-    return render_report(
-        timeline, name, 0, record.diagnostics.failure_log.list_dead_machines(), values
-    )
+    dead_machines = record.diagnostics.failure_log.list_dead_machines()
+    return render_report(timeline, name, 0, dead_machines, _apply_record(timeline, record) | values)
 
 
-def _render_event_logs(paths: list[Path], run_dir: Path | None, values: dict[str, str]) -> str:
+def _apply_record(timeline: Timeline, record: ControlRecord) -> dict[str, str]:
+    """Take what `status` shows from the same source. Return the sections that the record adds."""
+    from stepmark.monitoring.report import render_non_finite
+
+    status = create_stored_status(record)
+    timeline.state = status.state if record.outcome else ""
+    timeline.message = status.message
+    timeline.committed_step = status.committed_step if record.checkpoints else None
+    if not status.non_finite:
+        return {}
+    return {"Values that were not finite": render_non_finite(status.non_finite)}
+
+
+def _render_event_logs(
+    paths: list[Path], run_dir: Path | None, record: ControlRecord | None, values: dict[str, str]
+) -> str:
     from stepmark.monitoring.events import read_events
     from stepmark.monitoring.report import render_report
 
@@ -245,6 +260,8 @@ def _render_event_logs(paths: list[Path], run_dir: Path | None, values: dict[str
     timeline = build_timeline(entries)
     if not timeline.launch_count:
         raise UsageError(f"no event in {join_names(paths)} shows a job that has started")
+    if record:
+        values = _apply_record(timeline, record) | values
     return render_report(
         timeline, (run_dir or paths[0]).resolve().name, invalid_line_count, (), values
     )
@@ -271,6 +288,8 @@ def check_job(
 
     from stepmark.divergence.check import JobCheck
 
+    if directory:
+        check_local_destination("--dir", directory)
     if directory and directory.exists() and any(directory.iterdir()):
         raise UsageError(f"--dir {directory} is not empty")
     job = JobConfig(target=target, args=tuple(args or ()), workers=workers, prestart=prestart)

@@ -255,6 +255,8 @@ class Campaign:
 
     def _start_generation(self, nodes: LiveNodes) -> None:
         highest = max(report.promised_generation for report in nodes.values())
+        if self._archived and self.created_job_id:  # The job continues the archive's numbers.
+            highest = max(highest, self._archived.version.generation)
         self._proposer.start_generation(max(highest, self._proposer.generation) + 1)
         self._contested_time = None
 
@@ -373,7 +375,7 @@ class Campaign:
                 input_step=archived.index.input_step,
                 resizes=archived.index.resizes,
                 archive_url=self._config.archive_url,
-                archive=create_origin_state(archived),
+                archive=create_origin_state(archived, self._config.archive_step),
             )
             .replace_diagnostics(
                 lost_variables=archived.diagnostics.lost_variables,

@@ -5,6 +5,7 @@ Each machine exits once it has seen the outcome, so the last ones may be unable 
 
 from contextlib import suppress
 
+from stepmark.coordinator.archive.permission import is_outcome_archived
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import CorruptionError
 from stepmark.quorum.envelope import decode_envelope
@@ -56,4 +57,4 @@ class CommittedOutcome:
             record.launch.options and record.launch.options.archive_destination
         )
         is_pending = is_archived and record.checkpoints and not record.archive.is_final
-        return None if is_pending else record
+        return None if is_pending and is_outcome_archived(record) else record

@@ -19,7 +19,7 @@ from stepmark.coordinator.evacuation import Evacuation
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
-from stepmark.coordinator.outcome import OutcomeDecision, get_committed_outcome
+from stepmark.coordinator.outcome import OutcomeDecision, describe_outcome, get_committed_outcome
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.outages import OutageLog
@@ -197,8 +197,7 @@ class Leader:
                 "resize", step=committed.get_committed_step(), workers=committed.world_size
             )
         if (outcome := committed.outcome) and outcome != previous.outcome:
-            outcome = outcome.get_launch_outcome()
-            self._context.log_event("outcome", state=outcome.state, message=outcome.message)
+            self._context.log_event("outcome", **describe_outcome(committed, outcome))
 
     def _observe_storage(self, now: float) -> None:
         record, registry = self.record, self._context.registry

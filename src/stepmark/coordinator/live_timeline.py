@@ -15,7 +15,7 @@ EventFields = Mapping[str, Any]
 
 
 def import_timeline(encoded: bytes) -> bytes:
-    """Prepare an archive's timeline for a new job, whose generations start again at 1."""
+    """Prepare an archive's timeline for a new job, whose generations may repeat the last one's."""
     timeline = decode_timeline(encoded)
     timeline.builder_state.generation = -1
     return encoded and encode_timeline(timeline)

@@ -9,7 +9,7 @@ from stepmark.coordinator.scheduling.launches import (
     is_launch_recorded,
     list_launcher_ids,
 )
-from stepmark.quorum.record import ControlRecord, Outcome
+from stepmark.quorum.record import INTERRUPTED_OUTCOME, ControlRecord, Outcome
 
 
 def get_committed_outcome(context: CoordinatorContext, record: ControlRecord) -> Outcome | None:
@@ -21,6 +21,17 @@ def get_committed_outcome(context: CoordinatorContext, record: ControlRecord) ->
         return outcome
     is_accepted = not {"replay", "dataset"}.isdisjoint(context.config.allowed_changes)
     return outcome if outcome.blocking and not is_accepted else None
+
+
+def describe_outcome(record: ControlRecord, outcome: Outcome) -> dict[str, object]:
+    """Return the fields of the event. After a refusal, the launch's state is not the job's."""
+    launch_outcome = outcome.get_launch_outcome()
+    return {
+        "state": launch_outcome.state,
+        "message": launch_outcome.message,
+        "job_state": outcome.get_job_state(),
+        "committed_step": record.get_committed_step() if record.checkpoints else None,
+    }
 
 
 class OutcomeDecision:
@@ -49,6 +60,8 @@ class OutcomeDecision:
     def fail_launch(self, record: ControlRecord, message: str, has_restored: bool) -> None:
         """Until its ranks have restored their states, a launch fails without failing the job."""
         previous = record.outcome or record.launch.cleared_outcome
+        if record.checkpoints and not is_launch_recorded(self._context, record):
+            previous = previous or INTERRUPTED_OUTCOME
         if previous and not has_restored:
             self._keep_outcome(record, replace(previous, refusal=message))
         else:

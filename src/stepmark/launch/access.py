@@ -4,13 +4,21 @@ import os
 import re
 import stat
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
-from stepmark.errors import UsageError
+from stepmark.errors import StepmarkError, UsageError
 from stepmark.protocol.config import EVENT_LOG_NAME
 from stepmark.protocol.text import join_names
 from stepmark.reader.lease import LEASE_DIRECTORY_NAME
-from stepmark.reader.run_directory import CREATED_NAME, LAUNCH_NAME, TOKEN_NAME, read_launch_info
+from stepmark.reader.run_directory import (
+    CREATED_NAME,
+    LAUNCH_NAME,
+    TOKEN_NAME,
+    list_storage_directories,
+    read_launch_info,
+)
+from stepmark.storage.control_files import read_state
 
 _FILE_NAMES = "|".join(map(re.escape, (CREATED_NAME, EVENT_LOG_NAME, LAUNCH_NAME, TOKEN_NAME)))
 _RESERVED_NAME = re.compile(
@@ -19,7 +27,7 @@ _RESERVED_NAME = re.compile(
 )
 
 
-def claim_run_directory(run_dir: Path) -> None:
+def claim_run_directory(run_dir: Path, is_local: bool) -> None:
     """Make run_dir private. It must be this user's, and hold no other files unless it is a run."""
     names = set(os.listdir(run_dir)) - {"lost+found"}
     reserved_names = set(filter(_RESERVED_NAME.fullmatch, names))
@@ -27,6 +35,17 @@ def claim_run_directory(run_dir: Path) -> None:
         raise UsageError(
             f"{run_dir} is not a run directory and is not empty (it has "
             f"{join_names(names - reserved_names)}); pass a new directory as --dir"
+        )
+    was_local = _holds_local_job(run_dir, default=is_local)
+    if is_local and not was_local:
+        raise UsageError(
+            f"{run_dir} is one machine's directory of a job on many machines; "
+            "resume that job with `stepmark node`, or pass a new directory as --dir"
+        )
+    if was_local and not is_local:
+        raise UsageError(
+            f"{run_dir} holds a whole job of `stepmark run`; resume it with that command. To move "
+            "it to many machines, use `stepmark archive`, and --from-archive with a new --dir"
         )
     with tempfile.TemporaryFile(dir=run_dir) as file:  # A network file system may map the uid.
         user_id = os.fstat(file.fileno()).st_uid
@@ -47,6 +66,19 @@ def check_token_file(token_file: Path) -> None:
             f"every user can access the token in {token_file}, which has mode {mode:04o}; "
             "write a new token to a file with mode 0600"
         )
+
+
+def _holds_local_job(run_dir: Path, default: bool) -> bool:
+    """The votes decide: up to release 0.5.0, a command of the other kind replaced launch.json."""
+    local_directories = list_storage_directories(run_dir)
+    for directory in (*local_directories, run_dir / "storage", run_dir / "witness"):
+        with suppress(OSError, StepmarkError):  # Its node reports an unreadable file.
+            if (state := read_state(directory)) and state.job_id:
+                return directory in local_directories
+    with suppress(OSError, UsageError):
+        if (run_dir / CREATED_NAME).exists():
+            return read_launch_info(run_dir).is_local
+    return default
 
 
 def _has_launch_info(run_dir: Path) -> bool:

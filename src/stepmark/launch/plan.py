@@ -21,6 +21,8 @@ from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.launch.colocation import register_failure_domain
+from stepmark.parts.archive import read_archive_record
+from stepmark.parts.external_directory import check_local_destination, normalize_url
 from stepmark.protocol.address_file import write_addresses
 from stepmark.protocol.config import (
     JobConfig,
@@ -73,7 +75,8 @@ class LaunchPlan:
     machine: str | None
     """None for a local cluster, in which each node counts as a machine."""
     resources: ExitStack
-    lease: DirectoryLease
+    lease: DirectoryLease = field(init=False)
+    """Acquired after the checks that may refuse the command, because it writes a file."""
     nodes: list[NodeConfig] = field(default_factory=list)
     coordinators: tuple[Address, ...] = ()
     job_id: int = 0
@@ -221,7 +224,11 @@ def plan_local_cluster(
     coordinator_count: int,
     tls: TlsFiles | None = None,
 ) -> LaunchPlan:
-    run_dir, lease = _prepare_directory(resources, run_dir, job)
+    if job.target and job.archive_url and not (run_dir / CREATED_NAME).exists():
+        read_archive_record(job.archive_url, job.archive_step)
+        _check_branch_archive(job)
+    run_dir = _lock_run_directory(resources, run_dir, job, is_local=True)
+    lease = _acquire_lease(resources, run_dir)
     token_file = run_dir / TOKEN_NAME
     if not token_file.exists():
         replace_file(token_file, secrets.token_hex(32).encode())
@@ -232,7 +239,8 @@ def plan_local_cluster(
     credentials = Credentials(
         read_secret(token_file), tls=tls, is_network_trusted=True, accepts_encryption=True
     )
-    plan = LaunchPlan(run_dir, job, credentials, None, resources, lease)
+    plan = LaunchPlan(run_dir, job, credentials, None, resources)
+    plan.lease = lease
 
     def add_node(role: Role, name: str) -> Address:
         return plan.add_node(role, name, name, (LOOPBACK, 0), LOOPBACK, None)
@@ -257,10 +265,12 @@ def plan_machine(
     check_token_file(options.token_file)
     check_token_strength(options.token_file, options.credentials.job_name)
     _wait_for_previous_launcher(run_dir)
-    run_dir, lease = _prepare_directory(resources, run_dir, job)
+    run_dir = _lock_run_directory(resources, run_dir, job, is_local=False)
     # With --from-archive, a machine that stores nothing may join its job's successor.
     job_id = read_job_id(run_dir) if options.has_storage or job.archive_url is None else 0
     job = replace(job, create=job.create and not (job_id or (run_dir / CREATED_NAME).exists()))
+    if job.create:
+        _check_branch_archive(job)
     host, port = options.host, options.port
     indexes = (i for i, entry in enumerate(options.join) if is_same_host(entry, (host, port)))
     join_index = next(indexes, None)
@@ -270,7 +280,7 @@ def plan_machine(
             "job needs a --join that begins with the names of single hosts",
             options.join[0][0],
         )
-    plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
+    plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources)
     plan.job_id, plan.bind_host = job_id, options.bind_host
     plan.failure_domains = _merge_failure_domains(run_dir, options)
     register_failure_domain(resources, options.credentials, host, plan.failure_domains.get(host))
@@ -298,6 +308,7 @@ def plan_machine(
     # On a storage node's disk it would prove nothing.
     if plan.nodes[host_index:] and not has_storage:
         plan.add_witness(host_index, f"{plan.machine}/witness", "witness")
+    plan.lease = _acquire_lease(resources, run_dir)
     plan.add_gate()
     plan.add_relay(domain)
     plan.add_address_file((host, port))
@@ -310,7 +321,7 @@ def plan_machine(
 def _wait_for_previous_launcher(run_dir: Path) -> None:
     """A `node` command holds run_dir after `stop` has returned, until the coordinators exit."""
     deadline, has_warned = time.monotonic() + RELEASE_TIMEOUT_SECONDS, False
-    with suppress(UsageError, OSError):  # _prepare_directory reports an unusable run_dir.
+    with suppress(UsageError, OSError):  # _lock_run_directory reports an unusable run_dir.
         info = read_launch_info(run_dir)
         if info.is_local or not _is_locked(run_dir):
             return
@@ -351,9 +362,22 @@ def _merge_failure_domains(run_dir: Path, options: MachineOptions) -> dict[str, 
         return domains
 
 
-def _prepare_directory(
-    resources: ExitStack, run_dir: Path, job: JobConfig
-) -> tuple[Path, DirectoryLease]:
+def _check_branch_archive(job: JobConfig) -> None:
+    """The first copy refuses any other spelling of the URL."""
+    url = job.archive_url
+    if job.archive_step is not None and url and normalize_url(url) == job.archive_destination:
+        raise UsageError(
+            f"--from-step starts another job, which would take {job.archive_destination} from the "
+            "job that writes it; omit --archive or pass another one. To continue the archived job "
+            "instead, pass --from-archive without --from-step"
+        )
+
+
+def _lock_run_directory(
+    resources: ExitStack, run_dir: Path, job: JobConfig, is_local: bool
+) -> Path:
+    """It writes no file. A directory that it creates is removed again if it stays empty."""
+    check_local_destination("--dir", run_dir)
     texts = {"--dir": str(run_dir.resolve()), "the target": job.target or ""}
     texts |= {f"argument {index + 1} after --": text for index, text in enumerate(job.args)}
     for name, text in texts.items():
@@ -366,9 +390,21 @@ def _prepare_directory(
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     run_dir = run_dir.resolve()
+    is_new = not run_dir.exists()
     create_directory(run_dir)
     resources.callback(os.close, lock_directory(run_dir))
-    claim_run_directory(run_dir)
+    if is_new:
+        resources.callback(_remove_empty_directory, run_dir)
+    claim_run_directory(run_dir, is_local)
+    return run_dir
+
+
+def _remove_empty_directory(directory: Path) -> None:
+    with suppress(OSError):
+        directory.rmdir()
+
+
+def _acquire_lease(resources: ExitStack, run_dir: Path) -> DirectoryLease:
     lease = resources.enter_context(closing(DirectoryLease(run_dir)))
     create_directory(run_dir / "logs")
-    return run_dir, lease
+    return lease

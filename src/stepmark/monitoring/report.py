@@ -74,9 +74,10 @@ def render_non_finite(values: Iterable[NonFiniteValue]) -> str:
 
 
 def _render_summary(timeline: Timeline) -> str:
+    step = timeline.committed_step
     metrics = {
         "Outcome": timeline.state or "none yet",
-        "Last commit": f"step {timeline.commits[-1].step:,}" if timeline.commits else "none",
+        "Last commit": "none" if step is None else f"step {step:,}",
         "Active time": _format_seconds(timeline.active_seconds),
         "Lost time": _format_share(timeline.get_lost_seconds(), timeline),
         "Waiting for slow ranks": _format_share(sum(timeline.delay_seconds.values()), timeline),

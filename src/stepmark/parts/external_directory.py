@@ -19,6 +19,8 @@ _OBJECT_STORE_PROTOCOLS = ("s3", "s3a", "gs", "gcs", "abfs", "az")
 """They show a file only once it is complete. Any other backend gets a write and a rename."""
 _LOCAL_PREFIX = re.compile(r"^(file|local)://")
 _CACHE_PREFIX = re.compile(r"(simple|file|block)cache::")
+_MISTYPED_URL = re.compile(rf"[A-Za-z][\w+.:-]*:/|({'|'.join(_OBJECT_STORE_PROTOCOLS)}):")
+"""`pathlib` makes `s3:/bucket` of `s3://bucket`."""
 _REMOTE_READ_BYTES = 32 << 20
 _MINIMUM_UPLOAD_PART_BYTES = 8 << 20
 _UPLOAD_PART_COUNT = 5000
@@ -69,12 +71,21 @@ def is_local_path(url: str) -> bool:
     return "://" not in url or bool(_LOCAL_PREFIX.match(url))
 
 
+def normalize_url(url: str) -> str:
+    return url.rstrip("/") if "://" in url else str(Path(url).expanduser().absolute())
+
+
 def check_destination_url(url: str) -> None:
     """Refuse a url whose files would be written to another location than it names."""
     if _CACHE_PREFIX.match(url) and is_local_path(url):
         raise UsageError(
             f"{url} has no '://', so it would be a relative path; "
             f"add a protocol after '::', remove the cache, or use ./{url}"
+        )
+    if "://" not in url and _MISTYPED_URL.match(url):
+        raise UsageError(
+            f"{url} has no '://', so it would be a relative path; "
+            f"add '//' after the protocol, or use ./{url}"
         )
     # Some stores normalize the key of a write but not the prefix of a listing.
     protocol, _, path = url.rpartition("://")
@@ -83,6 +94,14 @@ def check_destination_url(url: str) -> None:
         raise UsageError(
             f"the path of {url} has an empty, '.' or '..' component; use {protocol}://{normalized}"
         )
+
+
+def check_local_destination(option: str, path: Path) -> None:
+    """Refuse a value of option that would become a directory below the working directory."""
+    if _MISTYPED_URL.match(f"{path}/"):
+        raise UsageError(f"{option} must be a local path, but {path} looks like a URL")
+    if str(path).startswith("~"):
+        raise UsageError(f"the shell has not expanded '~' in {option} {path}; pass the full path")
 
 
 def _is_object_store(url: str) -> bool:

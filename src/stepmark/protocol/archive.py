@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.record import (
+    NO_VERSION,
     ArchiveState,
     Checkpoint,
     ControlRecord,
@@ -97,8 +98,13 @@ def compute_origin(record: ControlRecord) -> ArchiveOrigin:
     return ArchiveOrigin(position, xxhash.xxh3_128_digest(msgpack.encode(contents)))
 
 
-def create_origin_state(archived: ControlRecord) -> ArchiveState:
-    """Return the state of a job that is created from the newest checkpoint of archived."""
+def create_origin_state(archived: ControlRecord, from_step: int | None = None) -> ArchiveState:
+    """Return the state of a job that is created from the newest checkpoint of archived.
+
+    With from_step, the job is a branch, and its origin matches no archive.
+    """
+    if from_step is not None:
+        return ArchiveState(origin=(archived.job_id, NO_VERSION, from_step))
     origin = compute_origin(archived)
     return ArchiveState(origin=origin.position, origin_digest=origin.digest)
 
@@ -179,13 +185,14 @@ def create_archive_record(
     is_newest = checkpoint.step == source.get_committed_step()
     if (outcome := source.outcome) and not outcome.blocking:
         # The text of the job's exception may hold secrets.
-        outcome = Outcome(outcome.state) if is_newest else None
+        outcome = Outcome(outcome.state) if is_newest and not outcome.is_interrupted else None
     options = source.launch.options  # A resume inherits two of them.
     return ControlRecord(
         job_id=source.job_id,
         version=source.version,
         launch=LaunchSection(
             world_size=len(checkpoint.parts),
+            first_generation=source.launch.first_generation,
             finished=source.finished and is_newest,
             outcome=outcome and replace(outcome, refusal=""),
             options=options
@@ -199,6 +206,7 @@ def create_archive_record(
             environment=source.index.environment,
             input_fingerprint=source.index.input_fingerprint,
             input_step=source.index.input_step,
+            skipped_milestone_count=source.index.skipped_milestone_count,
             resizes=source.list_resizes_before(checkpoint.step),
             archive=ArchiveState(
                 rollbacks=source.archive.rollbacks, version_vector=source.archive.version_vector

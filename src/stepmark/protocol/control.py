@@ -246,13 +246,13 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
 
     def add_variables(self, record: ControlRecord) -> "JobStatus":
         """The unsaved variables of an earlier launch are left out: they may be declared now."""
-        checkpoint, newest = record.get_launch_checkpoint(), record.get_newest_checkpoint()
+        checkpoint = record.get_launch_checkpoint()
         return replace(
             self,
             unsaved_variables=checkpoint.unsaved_variables if checkpoint else (),
             process_local=checkpoint.process_local if checkpoint else (),
             lost_variables=record.diagnostics.lost_variables,
-            non_finite=newest.non_finite if newest else (),
+            non_finite=record.list_non_finite_values(),
         )
 
 

@@ -39,4 +39,6 @@ class Event(msgspec.Struct, frozen=True):
     machines: tuple[str, ...] = ()
     machine: str = ""
     state: str = ""
+    job_state: str = ""
+    committed_step: Count | None = None
     message: str = ""

@@ -29,7 +29,8 @@ def describe_non_finite(value: NonFiniteValue) -> str:
     if value.kept_step is None:
         sentences.append("No checkpoint precedes it")
     else:
-        sentences.append(f"The checkpoint of step {value.kept_step} was kept")
+        verb = "was kept" if value.is_kept else "precedes it, but is not retained"
+        sentences.append(f"The checkpoint of step {value.kept_step} {verb}")
     if value.record_ids and not value.is_overflow():
         command = f"stepmark records --step {value.step} --rank {value.rank}"
         sentences.append(f"`{command}` locates the records")

@@ -127,6 +127,7 @@ class Timeline(Struct):
     """By machine and rank, how long the median rank waited while that one was the slowest."""
     setup_seconds: float = 0.0
     """What --prestart would save in each recovery. 0 if the last generation had that option."""
+    committed_step: int | None = None
     builder_state: BuilderState = field(default_factory=BuilderState)
 
     @property

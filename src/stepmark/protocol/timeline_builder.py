@@ -77,6 +77,9 @@ class TimelineBuilder:
             previous_time = timeline.active_seconds
             timeline.active_seconds = max(previous_time, event.time - state.time_offset)
             self._apply_event(event, previous_time)
+        if event.job_state:  # A refusal or a rollback may be outside any launch.
+            timeline.state, timeline.message = event.job_state, event.message
+            timeline.committed_step = event.committed_step
 
     def end_launch(self) -> Timeline:
         if self._state.is_interrupted:
@@ -183,7 +186,7 @@ class TimelineBuilder:
 
     def _add_commit(self, event: Event) -> None:
         timeline, state, time = self.timeline, self._state, self.timeline.active_seconds
-        latency = event.commit_latency_seconds
+        latency, timeline.committed_step = event.commit_latency_seconds, event.step
         timeline.commits.append(
             CommitSample(time, event.step, event.pause_seconds, latency, event.part_bytes)
         )

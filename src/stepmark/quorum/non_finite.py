@@ -30,6 +30,8 @@ class NonFiniteValue(Struct, frozen=True, omit_defaults=True):
     """Of the last checkpoint before `step`."""
     is_pinned: bool = False
     """Whether the leader has pinned that checkpoint. Until then it is retained for this entry."""
+    is_kept: bool = True
+    """False if that checkpoint is absent from the job or the archive that is being read."""
 
     def is_overflow(self) -> bool:
         """Whether only the result of a sum was not finite, so that no rank caused it."""

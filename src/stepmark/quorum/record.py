@@ -249,13 +249,21 @@ class Outcome(Struct, frozen=True):
     """Of the launch that reached this outcome, if a later one has ended without a step."""
     refusal: str = ""
     """Why that later launch was refused. The other fields still describe the job."""
+    is_interrupted: bool = False
+    """stopped: the job's last accepted launch had no outcome, so it is stored as interrupted."""
 
     def get_original_launch_ids(self) -> tuple[int, ...]:
         return self.launch_ids if self.original_launch_ids is None else self.original_launch_ids
 
+    def get_job_state(self) -> Literal["finished", "stopped", "failed", "interrupted"]:
+        return "interrupted" if self.is_interrupted else self.state
+
     def get_launch_outcome(self) -> "Outcome":
         """Return the result of the commands in launch_ids."""
         return Outcome("failed", self.refusal, False, self.launch_ids) if self.refusal else self
+
+
+INTERRUPTED_OUTCOME = Outcome("stopped", is_interrupted=True)
 
 
 class LostVariable(Struct, frozen=True):
@@ -406,6 +414,8 @@ class LaunchSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     outcome: Outcome | None = None
     cleared_outcome: Outcome | None = None
     """Of the previous launch, until the ranks of the newest one have restored their states."""
+    cleared_options: LaunchOptions | None = None
+    """Of the previous launch, for as long. A refusal puts them back."""
 
 
 class IndexSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
@@ -565,6 +575,14 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
 
     def get_committed_step(self) -> int:
         return self.checkpoints[-1].step if self.checkpoints else 0
+
+    def list_non_finite_values(self) -> tuple[NonFiniteValue, ...]:
+        """Return the newest checkpoint's, with is_kept derived from the retained checkpoints."""
+        values = self.checkpoints[-1].non_finite if self.checkpoints else ()
+        if self.catalog or not values:  # The replicated form lacks the older checkpoints.
+            return values
+        steps = {None, *(checkpoint.step for checkpoint in self.checkpoints)}
+        return tuple(replace(value, is_kept=value.kept_step in steps) for value in values)
 
     def get_reached_step(self) -> int:
         return max(self.get_committed_step(), self.outcome.reached_step if self.outcome else 0)

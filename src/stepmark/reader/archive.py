@@ -5,8 +5,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stepmark.parts.archive import OBJECT_DIRECTORY, open_archive
+from stepmark.parts.archive import OBJECT_DIRECTORY, find_checkpoint, open_archive
 from stepmark.protocol.control import JobStatus
+from stepmark.quorum.record import ArchiveState
 from stepmark.reader.job import Job, UnreachableError, create_stored_status
 from stepmark.reader.run_directory import LAUNCH_NAME
 from stepmark.reader.view import CommittedView
@@ -22,7 +23,10 @@ class ArchiveJob(Job):
         return self.get_status()
 
     def get_status(self, commands: object = ()) -> JobStatus:
-        status = create_stored_status(self.get_view(refresh=True).record)
+        record = self.get_view(refresh=True).record
+        newest = find_checkpoint(record, None)
+        state = ArchiveState(self._archive.directory.url, newest.step, newest.unix_time)
+        status = create_stored_status(record.replace_index(archive=state))
         if status.state == "interrupted":
             return replace(status, message="the job had not ended at the archived step")
         return status

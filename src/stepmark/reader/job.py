@@ -81,7 +81,8 @@ def merge_status(live: JobStatus | None, stored: JobStatus) -> JobStatus:
 def create_stored_status(record: ControlRecord) -> JobStatus:
     """Return the status of a job that is not running."""
     checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
-    state: JobState = outcome.state if outcome else "finished" if record.finished else "interrupted"
+    state: JobState = "finished" if record.finished else "interrupted"
+    state = outcome.get_job_state() if outcome else state
     message = outcome.message if outcome else ""
     if outcome and outcome.refusal:
         refusal = f"the last launch was refused: {outcome.refusal}"

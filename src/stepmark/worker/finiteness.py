@@ -17,7 +17,8 @@ from stepmark.quorum.non_finite import SUM_NAME, NonFiniteValue
 
 ListValues = Callable[[], Iterable[object]]
 MAX_RECORD_IDS = 16
-MAX_LASTING_METRICS = 8
+MAX_REPORTED_STEPS = 64
+"""Of the steps in which lasting metrics began, a snapshot reports the oldest and the newest."""
 MAX_WARNINGS = 10
 _CHUNK_WORDS = 1 << 18
 _BFLOAT16_MAX = 3.3895e38
@@ -78,7 +79,9 @@ class FinitenessMonitor:
         self._lock = threading.Lock()
         self._step: int | None = None
         self._ids: Sequence[int] = ()
-        self._sum_count = self._finite_bytes = self._warning_count = 0
+        self._sum_count = self._finite_bytes = 0
+        self._warned_kinds: set[tuple[int, bool]] = set()
+        """The step of each warning, and whether it was about a sum."""
         self._step_results: dict[str, bool] = {}
         """By name, whether all values of this step were finite."""
         self._lasting: dict[str, NonFiniteValue] = {}
@@ -86,7 +89,15 @@ class FinitenessMonitor:
         """By whether it is a sum."""
 
     def list_values(self) -> tuple[NonFiniteValue, ...]:
-        return (*self._first_ended.values(), *self._lasting.values())
+        """The first lasting metric of a step stands for the others, which keep the same step."""
+        metrics: dict[int, NonFiniteValue] = {}
+        for value in self._lasting.values():
+            if value.name != SUM_NAME:
+                metrics.setdefault(value.step, value)
+        steps = sorted(metrics)
+        del steps[MAX_REPORTED_STEPS // 2 : -MAX_REPORTED_STEPS // 2]
+        sums = [self._lasting[SUM_NAME]] if SUM_NAME in self._lasting else []
+        return (*self._first_ended.values(), *sums, *(metrics[step] for step in steps))
 
     def save_state(self) -> list[Any]:
         """A snapshot holds it, so that a series that lasts through a restore keeps its start."""
@@ -104,8 +115,9 @@ class FinitenessMonitor:
 
     def end_step(self) -> None:
         self._step = None
-        for name, value in list(self._lasting.items()):
-            if self._step_results.get(name) and self._finite_bytes >= value.size_bytes:
+        for name, is_finite in list(self._step_results.items()):
+            value = self._lasting.get(name)
+            if value and is_finite and self._finite_bytes >= value.size_bytes:
                 del self._lasting[name]
                 self._first_ended.setdefault(name == SUM_NAME, replace(value, has_ended=True))
         self._step_results.clear()
@@ -147,13 +159,15 @@ class FinitenessMonitor:
     def _add_value(self, name: str, order: int, size: int) -> None:
         with self._lock:
             self._step_results[name] = False
-            is_full = name != SUM_NAME and len(self._lasting) >= MAX_LASTING_METRICS
-            if name in self._lasting or is_full or self._step is None:
+            if name in self._lasting or self._step is None:
                 return
             ids = tuple(map(int, self._ids[:MAX_RECORD_IDS]))
             value = NonFiniteValue(self._step, order, self._rank, name, ids, len(self._ids), size)
             self._lasting[name] = value
-            self._warning_count += 1
-        if self._warning_count <= MAX_WARNINGS:  # The job may fail before its next commit.
+            kind = (self._step, name == SUM_NAME)
+            is_new = kind not in self._warned_kinds and len(self._warned_kinds) < MAX_WARNINGS
+            if is_new:
+                self._warned_kinds.add(kind)
+        if is_new:  # The job may fail before its next commit.
             origin = describe_origin(value).replace(", first on rank", " on rank")
             print(f"warning: {origin}", file=sys.stderr)

@@ -68,6 +68,6 @@ def test_job_from_an_older_step_is_told_how_to_continue_its_archive(
     archive, arguments = tmp_path / "archive", (TARGET, STEP_COUNT, tmp_path)
     options = OPTIONS | {"archive": archive, "milestone_steps": 4}
     cluster.run(*arguments, **options)
-    second_cluster.run(*arguments, **options, from_archive=archive, from_step=4, exit_code=1)
-    assert "and without --from-step" in second_cluster.read_log()
+    second_cluster.run(*arguments, **options, from_archive=archive, from_step=4, exit_code=2)
+    assert "--from-archive without --from-step" in second_cluster.read_log()
     assert "runs without --archive" not in second_cluster.read_log()

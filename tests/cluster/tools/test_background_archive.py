@@ -203,12 +203,16 @@ def test_refused_launch_applies_no_rollback_to_an_archive_at_another_url(
     assert read_archive_record(str(archive)).archive.rollbacks
 
 
-def test_refused_launch_after_a_rollback_fills_a_new_archive(cluster, tmp_path):
+def test_launch_without_a_commit_after_a_rollback_fills_a_new_archive(cluster, tmp_path):
     options = {**OPTIONS, "keep_checkpoints": 100}
     cluster.run(TARGET, STEP_COUNT, tmp_path, **options, archive=tmp_path / "first")
     run_command("rollback", "--step", 11, "--dir", cluster.run_dir)
     archive = tmp_path / "second"
     cluster.run(TARGET, STEP_COUNT + 1, tmp_path, **options, archive=archive, exit_code=1)
+    assert not archive.exists()
+    cluster.run(
+        TARGET, STEP_COUNT, tmp_path, **options, archive=archive, stop_at_step=11, exit_code=75
+    )
     assert list(list_checkpoints("--archive", archive)) == [11]
 
 

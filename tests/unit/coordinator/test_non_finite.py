@@ -6,10 +6,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from stepmark.cli.display import format_non_finite
 from stepmark.coordinator.checkpoint.non_finite import MAX_PINNED_COUNT, keep_finite_checkpoints
 from stepmark.coordinator.checkpoint.retention import retire_checkpoints
 from stepmark.quorum.launch_options import LaunchOptions
+from stepmark.quorum.non_finite import NonFiniteValue
 from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord
+from stepmark.reader.job import create_stored_status
 from stepmark.worker.finiteness import FinitenessMonitor
 
 CONTEXT = SimpleNamespace(leases=SimpleNamespace(list_steps=tuple, archiving_step=None))
@@ -106,3 +109,38 @@ def test_one_element_of_any_dtype_is_found(dtype, special):
 
     expected = [] if is_finite else [("", 7, 0 if is_overflow else 1, None, True)]
     assert run_job(get_term, step_count=10)[0] == expected
+
+
+@pytest.mark.parametrize("restored_step", [None, 40])
+def test_metrics_that_are_never_finite_hide_no_other_metric(restored_step):
+    def get_metrics(step, rank):
+        precisions = {f"class {index}": math.nan for index in range(100)}
+        return precisions | {"loss": math.nan if step >= 34 else 1.0}
+
+    result = run_job(lambda step, rank: 1.0, get_metrics, restored_step=restored_step)
+    assert result == ([("class 0", 0, 0, None, False), ("loss", 34, 0, 30, False)], [30, 90, 100])
+
+
+@pytest.mark.parametrize("is_sum", [False, True])
+def test_value_is_reported_and_kept_after_others_have_used_all_pins(is_sum):
+    def get_metrics(step, rank):
+        metrics = {f"metric {index}": math.nan for index in range(step // 10) if index < 10}
+        return metrics | {"loss": math.nan if step >= 134 and not is_sum else 1.0}
+
+    def get_term(step, rank):
+        return get_poisoned_term(step - 100, rank) if is_sum else 1.0
+
+    entries, steps = run_job(get_term, get_metrics, step_count=200)
+    assert (("", 134, 2, 130, False) if is_sum else ("loss", 134, 0, 130, False)) in entries
+    assert len(entries) == 11 and 130 in steps and len(steps) <= 11
+
+
+def test_checkpoint_that_the_record_lacks_is_not_called_kept():
+    value = NonFiniteValue(34, 0, 0, "loss", kept_step=30, is_pinned=True)
+    checkpoints = (
+        Checkpoint(30, 1, 1, 0.0, ()),
+        Checkpoint(40, 1, 2, 0.0, (), non_finite=(value,)),
+    )
+    for start, expected_text in enumerate(["step 30 was kept", "but is not retained"]):
+        record = ControlRecord(1, NO_VERSION).replace_index(checkpoints=checkpoints[start:])
+        assert expected_text in format_non_finite(create_stored_status(record))[0]

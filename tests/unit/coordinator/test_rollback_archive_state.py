@@ -24,7 +24,7 @@ def test_rollback_in_format_version_3_defers_the_copy_until_a_commit(step, is_co
     """That format has no published_sequence."""
     context = Mock(config=Mock(archive_destination="archive"), info=Mock(launch_id=4))
     archive = ArchiveState(url="archive", step=None, unix_time=1.0, rollbacks=((8, 20),))
-    checkpoints, outcome = (Checkpoint(step, 1, 1, 0.0, ()),), Outcome("failed")
+    checkpoints, outcome = (Checkpoint(step, 1, 1, 0.0, ()),), Outcome("failed", launch_ids=(4,))
     record = build_record(
         7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive, outcome=outcome
     )
@@ -54,7 +54,9 @@ def test_commit_of_an_earlier_launch_with_the_url_ends_the_deferral(step, url, i
     record = build_record(7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive)
     record = record.replace_launch(first_generation=1, launch_ids=(4,))
     record = create_schedule(url, 4).update_record(record, 0.0)
-    record = record.replace_launch(first_generation=2, launch_ids=(5,), outcome=Outcome("failed"))
+    record = record.replace_launch(
+        first_generation=2, launch_ids=(5,), outcome=Outcome("failed", launch_ids=(5,))
+    )
     assert create_schedule("archive", 5).is_pending(record) == is_copy_expected
 
 
@@ -71,6 +73,7 @@ def may_apply_rollbacks(record, *urls):
     """Start a launch without a commit for each of urls, and return the decision of the last."""
     for launch_id, url in enumerate(urls, 5):
         schedule = create_schedule(url, launch_id)
+        record = record.replace_launch(first_generation=2, launch_ids=(launch_id,))
         record = schedule.update_record(record, 0.0)
     return schedule._may_apply_rollbacks(record)
 
@@ -109,7 +112,7 @@ def test_copy_before_a_rollback_in_format_version_3_is_required(step, unix_time)
 
 def test_new_url_after_an_unarchived_rollback_in_format_version_3_needs_another_url():
     archive = ArchiveState(url="new", published_sequence=decode_published_sequence("new", 40, 3.0))
-    record = build_record(7, Version(2, 9), 1, (), archive=archive)
+    record = build_record(7, Version(2, 9), 1, (), archive=archive).replace_launch(launch_ids=(4,))
     assert create_schedule("new", 4).update_record(record, 0.0).archive.published_sequence == 1
     assert create_schedule("other", 4).update_record(record, 0.0).archive.published_sequence == 0
 

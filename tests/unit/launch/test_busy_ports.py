@@ -12,7 +12,7 @@ from stepmark.transport.sockets import create_listener
 
 def add_node(directory, address):
     with ExitStack() as resources:
-        launch_plan = plan.LaunchPlan(directory, None, None, None, resources, None)
+        launch_plan = plan.LaunchPlan(directory, None, None, None, resources)
         return launch_plan.add_node("agent", "agent-0", "agent-0", address, address[0], None)
 
 

@@ -6,10 +6,12 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.errors import StepmarkError
+from stepmark.protocol.archive import create_archive_record
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     Checkpoint,
+    ControlRecord,
     FragmentId,
     ObjectKey,
     Outcome,
@@ -121,3 +123,16 @@ def test_failure_after_a_finished_launch_is_shown():
     record = build_record(7, Version(2, 9), 1, (), finished=True, outcome=Outcome("failed", "why"))
     status = create_stored_status(record)
     assert (status.state, status.message) == ("failed", "why")
+
+
+def test_status_of_an_archive_warns_of_named_code(tmp_path):
+    checkpoint = Checkpoint(
+        5, 1, 1, 0.0, (), named_code=("job.Result",), unsaved_variables=("counter",)
+    )
+    source = ControlRecord(1, Version(1, 1)).replace_launch(first_generation=1)
+    source = source.replace_index(checkpoints=(checkpoint,), skipped_milestone_count=2)
+    record = create_archive_record(source, checkpoint, {})
+    (tmp_path / "record").write_bytes(encode_envelope(record))
+    text = read_command_output("status", "--archive", tmp_path).decode()
+    assert "needs --trust-archive" in text and "job.Result" in text
+    assert "no room for 2 milestones" in text and "counter" in text

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from stepmark.backoff import compute_backoff_seconds
 from stepmark.coordinator.archive.agent_ranking import AgentRanking
 from stepmark.coordinator.archive.checkpoint_copy import CheckpointCopy
+from stepmark.coordinator.archive.permission import ArchivePermission
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import retire_checkpoints
 from stepmark.coordinator.context import CoordinatorContext
@@ -31,6 +32,9 @@ class ArchiveSchedule:
         self._generation = generation
         self._is_importing = is_importing
         self._url = context.config.archive_destination if context.config.target else None
+        self._permission = ArchivePermission(context)
+        self._milestone_steps: set[int] = set()
+        """At the start of the copy. Only unreadable ones precede its checkpoint."""
         self._copy_count = self._failure_count = 0
         self._start_seconds = 0.0
         self._verification_seconds = -math.inf
@@ -64,7 +68,7 @@ class ArchiveSchedule:
         """Whether the nodes must stay up, even if the job has ended."""
         has_checkpoint = record.checkpoints and not self._is_importing()
         is_needed = self._url and has_checkpoint and not self._is_deferred(record)
-        return bool(is_needed and not record.archive.is_final)
+        return bool(is_needed and not record.archive.is_final and self._permission.may_copy(record))
 
     def check_owner(self, record: ControlRecord) -> None:
         """Raise UsageError if a launch starts with a URL that holds another job or history."""
@@ -90,6 +94,12 @@ class ArchiveSchedule:
         elif self._end_time is None:
             self._end_time, self._failure_count = now, 0
             self._retry_time = now if self._retry_time < math.inf else math.inf
+        self._permission.observe_agents(now, record)
+        if not self._permission.may_copy(record):
+            if not record.archive.is_final:
+                self._observe_interval(record, elapsed_seconds)
+            if self.copy:
+                self._end_copy()
         is_current = record.version != self._outdated_version and record.archive.url == self._url
         if not (self.is_pending(record) and is_current):
             return
@@ -131,7 +141,7 @@ class ArchiveSchedule:
             self._set_copy(None)
         elif state.final_error and state.is_final and self._context.registry.agents:
             state = replace(reopen_archive(state), final_error=state.final_error)
-        if self._url and state.url != self._url:
+        if self._url and state.url != self._url and self._permission.may_record_url(record):
             state = replace(state, url=self._url, step=None, unix_time=0.0, published_sequence=0)
         elif self._url and state.rollbacks and self._has_committed_since_rollback(record):
             state = replace(state, confirmed_urls=tuple(sorted({*state.confirmed_urls, self._url})))
@@ -203,10 +213,12 @@ class ArchiveSchedule:
         )
         self._outdated_version, self._rolled_back_time = record.version, 0.0
         self._end_copy()
-        checkpoints = tuple(
-            replace(c, is_milestone=False) if c.step == step else c for c in record.checkpoints
-        )
         assert copy.published
+        is_released = copy.published.checkpoints[0].is_milestone  # It may have become one since.
+        checkpoints = tuple(
+            replace(c, is_milestone=False) if c.step == step and is_released else c
+            for c in record.checkpoints
+        )
         state = replace(
             record.archive,
             elapsed_seconds=self._start_seconds,
@@ -220,7 +232,10 @@ class ArchiveSchedule:
             state = replace(state, step=step, unix_time=copy.checkpoint.unix_time)
         is_verified = copy.verifies_output or _is_stopped(record)
         has_outcome = record.outcome and copy.published.outcome
-        if has_outcome and is_verified and step == record.get_committed_step():
+        is_last = step == record.get_committed_step() and self._milestone_steps.issuperset(
+            c.step for c in checkpoints if c.is_milestone
+        )
+        if has_outcome and is_verified and is_last:
             errors = (_describe_unreadable(c) for c in checkpoints if c.is_milestone)
             state = replace(state, is_final=True, final_error=next(errors, ""))
         record = record.replace_index(checkpoints=checkpoints, archive=state)
@@ -257,6 +272,7 @@ class ArchiveSchedule:
         if copy is None or copy.checkpoint.step != checkpoint.step:
             self._set_copy(copy := CheckpointCopy(self._context, checkpoint, self._ranking))
             self._start_seconds = elapsed_seconds
+            self._milestone_steps = {c.step for c in record.checkpoints if c.is_milestone}
         self._copy_count, self._retry_time = self._copy_count + 1, math.inf
         nonce = self._context.info.process_id % (1 << NONCE_BITS)
         verifies_output = self._is_verification_due(record, checkpoint, elapsed_seconds)
@@ -278,13 +294,16 @@ class ArchiveSchedule:
     def _is_newest_due(self, record: ControlRecord, elapsed_seconds: float) -> bool:
         """A scheduled copy starts just after a commit, while the parts stay longest in memory."""
         state, step = record.archive, record.get_committed_step()
-        if elapsed_seconds - state.elapsed_seconds < self._context.config.archive_seconds:
-            self._early_step = step
+        self._observe_interval(record, elapsed_seconds)
         return (
             state.step is None
             or record.outcome is not None
             or step not in (state.step, self._early_step)
         )
+
+    def _observe_interval(self, record: ControlRecord, elapsed_seconds: float) -> None:
+        if elapsed_seconds - record.archive.elapsed_seconds < self._context.config.archive_seconds:
+            self._early_step = record.get_committed_step()
 
     def _handle_failure(self, now: float, step: int, error: str) -> None:
         self._retry_time = now + compute_backoff_seconds(

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.checkpoint.non_finite import list_unpinned_steps
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import StepmarkError
 from stepmark.quorum.envelope import encode_envelope
@@ -43,7 +44,7 @@ def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> Co
     newest = record.checkpoints[-record.get_keep_count() :]
     leases = context.leases
     steps = {*(c.step for c in newest), *leases.list_steps(), leases.archiving_step}
-    steps.update(v.kept_step for c in newest[-1:] for v in c.non_finite if not v.is_pinned)
+    steps.update(list_unpinned_steps(record))
     kept = (c for c in record.checkpoints if c.pinned or c.is_milestone or c.step in steps)
     return record.replace_index(checkpoints=tuple(kept))
 

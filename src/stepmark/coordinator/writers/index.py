@@ -4,9 +4,11 @@ import math
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.archive.permission import is_outcome_archived
 from stepmark.coordinator.archive.schedule import ArchiveSchedule, reopen_archive
 from stepmark.coordinator.checkpoint.edits import apply_edit
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
+from stepmark.coordinator.checkpoint.non_finite import pin_lasting_values
 from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.resizing import record_resize
@@ -102,8 +104,11 @@ class IndexWriter:
     ) -> ControlRecord:
         committed = inputs.committed
         is_early_end = committed.launch.cleared_outcome and inputs.outcome != committed.outcome
-        if is_early_end and not inputs.is_outcome_served:
+        if is_early_end and not inputs.is_outcome_served and is_outcome_archived(record):
             record = record.replace_index(archive=reopen_archive(record.archive))
+        config = self._context.config
+        if config.target and not committed.outcome and is_outcome_archived(record):
+            record = pin_lasting_values(record, bool(config.archive_destination))
         if is_launch_starting:
             archive = replace(record.archive, elapsed_seconds=-math.inf)  # A copy is due.
             fingerprint = record.index.input_fingerprint if record.checkpoints else {}

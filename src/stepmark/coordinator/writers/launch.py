@@ -6,7 +6,7 @@ from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import is_launch_recorded, list_launcher_ids
 from stepmark.coordinator.scheduling.trial import withdraw_refused_trial
 from stepmark.coordinator.writers.inputs import IndexChanges, WriteInputs
-from stepmark.quorum.record import ControlRecord, LaunchSection, Outcome
+from stepmark.quorum.record import INTERRUPTED_OUTCOME, ControlRecord, LaunchSection, Outcome
 
 
 class LaunchWriter:
@@ -34,14 +34,18 @@ class LaunchWriter:
         if inputs.has_ended:
             return record.launch
         if inputs.group and inputs.group.is_running:
-            record = record.replace_launch(cleared_outcome=None)
+            record = record.replace_launch(cleared_outcome=None, cleared_options=None)
         return self._formation.update_record(self._add_launchers(record)).launch
 
     def follow_index(
         self, inputs: WriteInputs, record: ControlRecord, changes: IndexChanges
     ) -> LaunchSection:
-        if changes.added_snapshot:
-            record = record.replace_launch(finished=False, cleared_outcome=None)
+        cleared = record.launch.cleared_outcome
+        # The local snapshots of an interrupted launch do not show that the next one is accepted.
+        if changes.added_snapshot and not (cleared and cleared.is_interrupted):
+            record = record.replace_launch(
+                finished=False, cleared_outcome=None, cleared_options=None
+            )
         if changes.rollback_step is not None and (outcome := record.outcome):
             message = f"rolled back to step {changes.rollback_step}"
             record = _replace_outcome(
@@ -60,7 +64,11 @@ class LaunchWriter:
         return worker_count if is_permitted else record.world_size
 
     def _start_launch(self, record: ControlRecord) -> ControlRecord:
+        launch = record.launch
+        cleared = launch.cleared_outcome or (INTERRUPTED_OUTCOME if record.checkpoints else None)
         return record.replace_launch(
+            cleared_outcome=cleared,
+            cleared_options=cleared and (launch.cleared_options or launch.options),
             first_generation=record.version.generation,
             is_resume=bool(record.launch.first_generation),
             launch_ids=list_launcher_ids(self._context),
@@ -78,8 +86,11 @@ class LaunchWriter:
 
 
 def _replace_outcome(record: ControlRecord, outcome: Outcome | None) -> ControlRecord:
+    if outcome and outcome.refusal and (options := record.launch.cleared_options):
+        record = record.replace_launch(options=options, environment=None)
     return record.replace_launch(
         outcome=outcome,
+        cleared_options=None,
         cleared_outcome=None if outcome else record.outcome,
         finished=outcome is not None and outcome.state == "finished",
     )

@@ -1,0 +1,173 @@
+"""A refused command leaves the run directory, the job in its record, and the archive unchanged."""
+
+import json
+import re
+import shutil
+import socket
+from contextlib import closing
+
+import pytest
+
+from stepmark.errors import StepmarkError
+from stepmark.parts.archive import read_archive_record
+from stepmark.reader.job import Job
+from stepmark.reader.run_directory import read_job_id
+from tests.cluster.harness import Cluster, read_command_output, run_command
+from tests.cluster.tools import counting_job
+
+TARGET = f"{counting_job.__file__}:train_with_control_files"
+RUN = f"run {TARGET} --storage-nodes 3 --checkpoint-steps 10 --workers"
+NODE = f"node {TARGET} --workers 1 --join 127.0.0.1 --token-file token --create --bind 127.0.0.1"
+ARGUMENTS = "-- 30 ."
+
+REFUSALS_BEFORE_THE_START = {
+    f"{RUN} 1 --dir machine {ARGUMENTS}": "resume that job with `stepmark node`",
+    f"{NODE} --dir run {ARGUMENTS}": "holds a whole job of `stepmark run`",
+    f"{NODE} --dir new --port BUSY {ARGUMENTS}": "cannot listen",
+    f"{NODE} --dir machine --port BUSY --failure-domain other {ARGUMENTS}": "cannot listen",
+    f"{NODE} --dir new --from-archive archive --from-step 30 --archive archive": "would take",
+    f"{RUN} 1 --dir new --from-archive archive --from-step 30 --archive archive/": "would take",
+    f"{RUN} 1 --dir new --from-archive archive --from-step 7": "no checkpoint of step 7",
+    f"{RUN} 1 --dir new --from-archive missing": "not a complete archive",
+    f"{RUN} 1 --dir new --from-step 7": "needs --from-archive",
+    f"{RUN} 1 --dir archive": "not a run directory",
+    f"{RUN} 1 --dir run --parity-fragments 2": "needs --storage-nodes 5",
+    f"{RUN} 1 --dir run --checkpoint-seconds 1": "exclude each other",
+    "run missing.py:train --workers 1 --dir run": "does not exist",
+    f"{RUN} 1 --dir s3://bucket/a": "looks like a URL",
+    f"{RUN} 1 --dir ~/a": "has not expanded",
+    f"{RUN} 1 --dir run --archive s3:/bucket/a": "has no '://'",
+    "check job:train --workers 1 --dir s3://bucket/a": "looks like a URL",
+    "export s3:/bucket/a --dir run": "has no '://'",
+    "export gs:bucket --dir run": "has no '://'",
+    "archive s3:/bucket/a --dir run": "has no '://'",
+    "metrics --dir run --format tensorboard --output s3://bucket/a": "looks like a URL",
+    "metrics --dir run --format csv --output run/events.jsonl": "event log",
+    "report --dir run --output run/events.jsonl": "event logs",
+    "export archive --dir run": "is not empty",
+    "export new --dir run --step 7": "no checkpoint of step 7",
+    "export new --dir run --rank 5": "rank",
+    "export new --dir run --weights missing": "no module at key path",
+    "archive archive --dir run": "is not empty",
+    "archive archive --dir run --overwrite": "a job has written",
+    "logs --dir interrupted --copy-to archive": "another job",
+    "logs --dir run --copy-to new": "not a complete archive",
+    "pin --dir run --step 7": "no checkpoint of step 7",
+    "rollback --dir run --step 7": "no checkpoint of step 7",
+    "checkpoint --dir run": "not running",
+}
+REFUSALS_BY_THE_NODES = [
+    ("run", f"2 --archive archive {ARGUMENTS}", "--allow-change workers"),
+    ("run", "1 --archive other -- 40 .", "change args"),
+    (
+        "run",
+        "1 --archive other --keep-checkpoints 9 --milestone-steps 5 --allow-change args -- 40 .",
+        "--allow-change dataset",
+    ),
+    ("run", f"1 --archive archive --stop-at-step 5 {ARGUMENTS}", "precedes the committed step"),
+    ("run", f"1 --archive interrupted-archive {ARGUMENTS}", "archive of another job"),
+    ("interrupted", f"2 --archive interrupted-archive {ARGUMENTS}", "--allow-change workers"),
+    ("interrupted", "1 --archive interrupted-archive -- 40 .", "--allow-change args"),
+    ("new", "1 --archive archive --from-archive archive -- 40 .", "--allow-change args"),
+    ("new", f"2 --archive archive --from-archive archive {ARGUMENTS}", "--allow-change workers"),
+    ("new", f"1 --archive link --from-archive archive --from-step 30 {ARGUMENTS}", "another job"),
+]
+
+
+@pytest.fixture(scope="module")
+def original_directory(tmp_path_factory):
+    """A finished job and an interrupted one, each with its archive, and a machine's directory."""
+    directory = tmp_path_factory.mktemp("refusals") / "work"
+    directory.mkdir()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.chdir(directory)
+        run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
+        (directory / "pause-25").touch()
+        cluster = Cluster(directory / "interrupted")
+        options = {"workers": 1, "storage_nodes": 3, "checkpoint_steps": 10}
+        try:
+            cluster.start(TARGET, 30, ".", **options, archive="interrupted-archive")
+            cluster.wait_for_status(lambda s: s.step == 25 and s.archive and s.archive.step)
+        finally:
+            cluster.kill()
+    (directory / "pause-25").unlink()
+    shutil.copytree(directory / "run/storage-0", directory / "machine/storage")
+    shutil.copy(directory / "run/created", directory / "machine")
+    shutil.copy(directory / "run/token", directory)
+    (directory / "link").symlink_to("archive")
+    return directory.rename(directory.with_name("original"))
+
+
+@pytest.fixture
+def directory(original_directory, monkeypatch):
+    """A copy at the path that the records name."""
+    path = original_directory.with_name("work")
+    shutil.copytree(original_directory, path, symlinks=True)
+    monkeypatch.chdir(path)
+    yield path
+    shutil.rmtree(path)
+
+
+def read_tree(directory):
+    return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
+
+
+def describe_job(run_dir):
+    """Leave out the election and the launch's log: its message, its failure and its times."""
+    with closing(Job.open_directory(run_dir)) as job:
+        record, status = job.get_view().record, job.get_status()
+    archive = status.archive
+    return (
+        (status.state, status.workers, record.finished, record.launch.options, record.voters),
+        (record.checkpoints, record.outputs, record.index.resizes, record.index.environment),
+        (archive.url, archive.step, archive.error, record.archive.published_sequence),
+    )
+
+
+def read_report_summary(directory, *location):
+    read_command_output("report", "--output", directory / "report.html", *location)
+    pattern = r"<dt>Outcome</dt><dd>(\w+).*<dt>Last commit</dt><dd>step (\d+)"
+    return re.search(pattern, (directory / "report.html").read_text()).groups()
+
+
+@pytest.mark.parametrize("command", REFUSALS_BEFORE_THE_START, ids=lambda c: c.replace(TARGET, ""))
+def test_refusal_before_the_nodes_start_changes_no_byte(directory, monkeypatch, command):
+    monkeypatch.setattr("stepmark.launch.plan.PORT_TIMEOUT_SECONDS", 0.0)
+    expected_tree = read_tree(directory)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        arguments = command.replace("BUSY", str(listener.getsockname()[1])).split()
+        with pytest.raises(StepmarkError, match=re.escape(REFUSALS_BEFORE_THE_START[command])):
+            read_command_output(*arguments)
+    assert read_tree(directory) == expected_tree
+
+
+@pytest.mark.parametrize(("name", "options", "expected_text"), REFUSALS_BY_THE_NODES)
+def test_refusal_by_the_nodes_changes_only_the_log(directory, name, options, expected_text):
+    archives = [directory / name for name in ("archive", "interrupted-archive", "other")]
+    expected_trees = list(map(read_tree, archives))
+    expected_job = name != "new" and describe_job(directory / name)
+    arguments = f"{RUN} {options}".split()
+    result = run_command(*arguments[:2], "--dir", name, *arguments[2:], check=False)
+    assert result.returncode == 1 and expected_text in result.stderr.decode()
+    assert list(map(read_tree, archives)) == expected_trees
+    if expected_job:
+        assert describe_job(directory / name) == expected_job
+        status = json.loads(read_command_output("status", "--dir", name, "--json"))
+        expected_summary = (status["state"], str(status["committed_step"]))
+        for location in (["--dir", name], ["--events", f"{name}/events.jsonl"]):
+            assert read_report_summary(directory, *location) == expected_summary
+
+
+def test_refused_import_continues_the_archive_once_it_is_corrected(directory):
+    command = f"{RUN} 1 --dir new --from-archive archive --archive archive".split()
+    assert run_command(*command, "--", 40, ".", check=False).returncode == 1
+    run_command(*command, "--", 30, ".")
+    record = read_archive_record("archive")
+    assert record.finished and record.job_id == read_job_id(directory / "new")
+
+
+def test_report_shows_a_rollback(directory):
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    run_command("rollback", "--dir", "run", "--step", step)
+    for location in (["--dir", "run"], ["--events", "run/events.jsonl"]):
+        assert read_report_summary(directory, *location) == ("stopped", str(step))
