@@ -104,6 +104,12 @@ def _is_http_outage(cause: BaseException | None) -> bool:
     return isinstance(cause, aiohttp.ClientConnectionError | TimeoutError)
 
 
+def get_refusing_status(error: BaseException) -> int | None:
+    """Return the HTTP status behind a FileNotFoundError, unless it says that the file is absent."""
+    status = getattr(error.__cause__, "status", None)
+    return status if isinstance(status, int) and status not in (404, 410) else None
+
+
 def is_permanent(error: Exception) -> bool:
     """EINVAL includes a range that lies beyond the end of a truncated object."""
     if isinstance(error, FileNotFoundError) and _is_http_outage(error.__cause__):

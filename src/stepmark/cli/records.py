@@ -48,10 +48,24 @@ def list_records(
             assert step is not None
             periods = [find_period(periods, step, rank)]
             _print_rows(list_step_records(periods[0], step, rank), as_json)
-        elif not _print_rows(_generate_uses(job, periods, record_id), as_json):
-            _print_note(f"id {record_id} was found in no step before {periods[-1].steps.stop}")
+        else:
+            _print_uses(job, periods, record_id, as_json)
     for limit in describe_record_limits(periods, is_by_id=step is None):
         _print_note(f"not known: {limit}")
+
+
+def _print_uses(job: Job, periods: list["ReplayedPeriod"], record_id: int, as_json: bool) -> None:
+    from stepmark.data.history.documents import list_unsearched_steps
+
+    steps = [checkpoint.step for checkpoint in job.get_view().record.checkpoints]
+    unsearched = list_unsearched_steps(periods, steps)
+    if not _print_rows(_generate_uses(job, periods, record_id), as_json) and not unsearched:
+        _print_note(f"id {record_id} was found in no step before {periods[-1].steps.stop}")
+    for span in unsearched:
+        _print_note(
+            f"not known: whether steps {span.start} to {span.stop - 1} used id {record_id}, "
+            "because no later checkpoint of their record order is retained"
+        )
 
 
 def _generate_uses(

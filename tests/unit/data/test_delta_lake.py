@@ -1,4 +1,4 @@
-"""A Parquet directory that has the log of a Delta Lake table."""
+"""A Parquet directory that has the log of a Delta Lake, Hudi or Iceberg table."""
 
 import json
 
@@ -35,3 +35,33 @@ def test_current_files_and_other_directories_are_read(tmp_path, root):
     dataset = ParquetDataset([f"{root}/table/day=1/new.parquet"])
     assert read_values(dataset, tmp_path / "cache") == [{"id": 1, "day": 1}]
     assert read_values(ParquetDataset(f"{root}/other"), tmp_path / "cache") == [{"id": 2}]
+
+
+@pytest.mark.parametrize("prefix", ["", "ab/"])
+def test_listed_files_of_a_table_with_deletion_vectors_are_refused(tmp_path, root, prefix):
+    path = tmp_path / f"table/{prefix}deletion_vector_61d16c75-6994-46b7-a15b-8b538852e50e.bin"
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(b"\1")
+    with pytest.raises(DataError, match="has deletion vectors"):
+        read_values(ParquetDataset([f"{root}/table/day=1/new.parquet"]), tmp_path / "cache")
+
+
+@pytest.mark.parametrize(
+    ("log", "table"),
+    [
+        ("metadata/00000-ef639438.metadata.json", "an Iceberg"),
+        ("data/.hoodie/hoodie.properties", "a Hudi"),
+        ("metadata/labels.json", None),
+    ],
+)
+def test_pattern_in_another_kind_of_table_is_refused(tmp_path, log, table):
+    for path in (tmp_path / "table" / log, shard := tmp_path / "table/data/0.parquet"):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    pq.write_table(pa.table({"id": [1]}), shard)
+    paths = shard.parent
+    if table:
+        with pytest.raises(DataError, match=f"is the log of {table} table"):
+            read_values(ParquetDataset(paths), tmp_path / "cache")
+        paths = [shard]
+    assert read_values(ParquetDataset(paths), tmp_path / "cache") == [{"id": 1}]

@@ -12,7 +12,7 @@ import pytest
 from stepmark.data import GeneratedDataset, JsonlDataset, Loader, MixedDataset, PackedDataset
 from stepmark.data.cursor import Cursor
 from stepmark.data.history.audit import audit_cursors
-from stepmark.data.history.documents import generate_document_uses
+from stepmark.data.history.documents import generate_document_uses, list_unsearched_steps
 from stepmark.data.history.records import generate_record_uses, list_step_records
 from stepmark.data.history.replay import find_period, replay_history
 from stepmark.data.index import indexing
@@ -233,6 +233,7 @@ def test_checkpoints_bound_the_steps_of_packed_documents(tmp_path, is_global):
         return cursors[rank], row
 
     periods, complete_count = replay_history(job.read_cursors()[0]), 0
+    assert list_unsearched_steps(periods, [18]) == []
     for number in range(200):
         uses = generate_document_uses(periods, number, range(3, 19, 3), read_cursor)
         is_complete = token_counts[number] == 1 + number % 11
@@ -256,3 +257,16 @@ def test_history_gives_the_ids_of_a_mix_with_a_packed_dataset(tmp_path):
         job.run_steps(world_size, 20, create_mix, global_batch_size=12)
     job.check_records(range(1, 100, 14))
     assert job.audit_input().exceptions == []
+
+
+def test_steps_of_an_earlier_order_without_a_checkpoint_are_named_as_unsearched(tmp_path):
+    def create_packed():
+        return PackedDataset(create_numbers(150, 50), 8, lambda number: [number] * 8)
+
+    job = Job(tmp_path)
+    job.run_steps(2, 4, create_packed, batch_size=2)
+    job.run_steps(2, 3, create_packed, batch_size=2, seed=1)
+    periods = replay_history(job.read_cursors()[0])
+    assert list_unsearched_steps(periods, [7]) == [range(4)]
+    assert list_unsearched_steps(periods, [2, 7]) == [range(2, 4)]
+    assert list_unsearched_steps(periods, [4, 7]) == []

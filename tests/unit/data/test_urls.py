@@ -25,6 +25,8 @@ class RangeHandler(SimpleHTTPRequestHandler):
         path, _, query = self.path.partition("?")
         if self.server.statuses or query != self.server.query:
             self.send_error(self.server.statuses.pop() if self.server.statuses else 403)
+        elif path in self.server.refused_paths:
+            self.send_error(403)
         elif "Range" in self.headers and self.server.has_ranges:
             first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
             body = Path(self.translate_path(path)).read_bytes()[first : last + 1]
@@ -47,6 +49,7 @@ def server(tmp_path, monkeypatch):
     write_jsonl_shards(tmp_path / "data", [2, 1])
     with ThreadingHTTPServer((HOST, 0), partial(RangeHandler, directory=tmp_path)) as server:
         server.statuses, server.query, server.has_ranges = [], "", True
+        server.refused_paths = []
         server.url = f"http://{HOST}:{server.server_port}/data"
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield server
@@ -69,6 +72,16 @@ def test_server_without_range_requests_is_refused(tmp_path, server):
     (tmp_path / "data/000.jsonl").write_text('{"id": 0}\n' * 100_000)
     with pytest.raises(DataError, match="does not support range requests"):
         read_ids(f"{server.url}/000.jsonl", tmp_path)
+
+
+def test_refused_http_file_below_a_wildcard_is_not_omitted(tmp_path, server):
+    for name in ("a", "b"):
+        write_jsonl_shards(tmp_path / "data" / name, [2])
+    (tmp_path / "data/empty").mkdir()
+    assert len(read_ids(f"{server.url}/[abe]*/000.jsonl", tmp_path / "first")) == 4
+    server.refused_paths.append("/data/b/000.jsonl")
+    with pytest.raises(DataError, match=r"refuses .*b/000.jsonl' with HTTP status 403"):
+        read_ids(f"{server.url}/[abe]*/000.jsonl", tmp_path / "second")
 
 
 def test_missing_http_file_is_not_retried(tmp_path, server, caplog):

@@ -1,10 +1,8 @@
 """Which files of a directory are a dataset's shards. Each match_ function is a DirectoryMatcher."""
 
-import copy
 import posixpath
 import re
 import threading
-from itertools import compress
 from typing import TypeVar
 
 import msgspec
@@ -57,31 +55,6 @@ def match_parquet_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:
         if difference
     ]
     return list(shards if not defects or apply_rule(2, "; ".join(defects)) else released_shards)
-
-
-def check_no_delta_log(files: ShardFiles, shards: list[ShardFile]) -> None:
-    """Refuse Parquet files of a Delta Lake table, unless each is named by its own path."""
-    if files.matcher_name != match_parquet_directory.__name__:
-        return
-    directories = set()
-    for name in {shard.name for shard in shards}.difference(files.patterns):
-        path = files.root + name
-        # The root may be a partition of the table.
-        while path.startswith(files.root) or "=" in posixpath.basename(path):
-            if not (path := path.rpartition("/")[0]):
-                break
-            directories.add(path)
-    store = copy.copy(files)
-    store.root = ""
-    logs = [f"{directory}/_delta_log/" for directory in sorted(directories)]
-    for log in compress(logs, store.map_calls(store.has_entries, logs)):
-        path = store.get_path(log)
-        if apply_rule(3, f"the files that {path!r} has removed are read"):
-            raise DataError(
-                f"{path!r} is the log of a Delta Lake table, whose directory also holds removed "
-                "and uncommitted files. Pass the list of its current files: "
-                "ParquetDataset(deltalake.DeltaTable(path, version=N).file_uris())."
-            )
 
 
 def match_saved_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:

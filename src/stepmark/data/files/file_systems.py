@@ -28,7 +28,7 @@ from stepmark.data.files.shard_files import (
 )
 from stepmark.data.rules import apply_rule
 from stepmark.errors import DataError, UsageError, redact_credentials
-from stepmark.retries import call_with_retries, store_monitor
+from stepmark.retries import call_with_retries, get_refusing_status, store_monitor
 
 _REMOTE_THREAD_COUNT = 16
 _VERSION_FIELDS = (
@@ -249,7 +249,11 @@ class _RemoteFiles(ShardFiles):
             if entry is None or entry["size"] is None:  # The links of an HTML page have no size.
                 target = self._get_target(name)
                 entry = self._call_with_retries(lambda: self._filesystem.info(target), name)
-        except FileNotFoundError:  # s3fs also raises it if the listing of that prefix is cut.
+        except FileNotFoundError as error:
+            path, status = self.get_path(name), get_refusing_status(error)
+            if status and apply_rule(5, f"{path!r} is omitted, because its server refuses it"):
+                raise DataError(f"the server refuses {path!r} with HTTP status {status}") from None
+            # s3fs also raises it if the listing of that prefix is cut.
             if find_s3_filesystem(self._filesystem) and self._list_directory(f"{name}/"):
                 return []
             raise

@@ -41,6 +41,24 @@ def generate_document_uses(
 
     The search in one record order ends at the first epoch whose stream has not had the document.
     """
+    for first, last, own_steps in _generate_packed_orders(periods, steps):
+        assert isinstance(last.source, PackedSource)
+        yield from _generate_uses(first, last.source, document_id, own_steps, read_cursor)
+
+
+def list_unsearched_steps(periods: list[ReplayedPeriod], steps: Sequence[int]) -> list[range]:
+    """Return the steps of each record order that follow its last retained checkpoint."""
+    ranges = (
+        range(max(own_steps, default=first.steps.start), last.steps.stop)
+        for first, last, own_steps in _generate_packed_orders(periods, steps)
+    )
+    return list(filter(None, ranges))
+
+
+def _generate_packed_orders(
+    periods: list[ReplayedPeriod], steps: Sequence[int]
+) -> Iterator[tuple[ReplayedPeriod, ReplayedPeriod, list[int]]]:
+    """Yield each order's first and last period, and the steps of its checkpoints."""
 
     def get_order(period: ReplayedPeriod) -> tuple[int, int]:
         return period.period.settings.order, period.period.position.restart_count
@@ -48,8 +66,7 @@ def generate_document_uses(
     for _, group in groupby(periods, get_order):
         first, last = itemgetter(0, -1)(list(group))
         if isinstance(last.source, PackedSource):
-            own_steps = [step for step in steps if first.steps.start < step <= last.steps.stop]
-            yield from _generate_uses(first, last.source, document_id, own_steps, read_cursor)
+            yield first, last, [s for s in steps if first.steps.start < s <= last.steps.stop]
 
 
 def _generate_uses(

@@ -16,9 +16,9 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stepmark.data.files.directories import check_no_delta_log
 from stepmark.data.files.file_reader import FileReader
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
+from stepmark.data.files.table_logs import check_table_logs
 from stepmark.data.index.copies import verify_scans
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.gathering import gather_results
@@ -243,7 +243,7 @@ class Indexer(msgspec.Struct, frozen=True):
             files = list_launch_files(self.context, statuses[rank].list_key, self.files)
             self.files.check_aliases(files, self._has_records)
             if rank == source_rank and not source.has_list:
-                check_no_delta_log(self.files, files)
+                check_table_logs(self.files, files)
                 check_spare_copies(self.context, source.list_key, self.files, files)
             return files
 

@@ -1,0 +1,13 @@
+# Deleted rows of Delta Lake, Hudi and Iceberg tables were read
+
+- **Found by** the model that listed the manual's promises, by reading.
+- **Symptom.** `ParquetDataset("table/data")` on an Iceberg table returned its removed files too: 17 rows instead of 7, on a table that
+  PyIceberg had written. The files of a Delta Lake table were read without their deletion vectors.
+- **Cause.** Only Delta Lake's log was recognized, and only below a wildcard.
+- **Fix.** `data/files/table_logs.py` refuses a pattern in all three kinds of table, and a Delta Lake table that holds deletion vector
+  files. The names of those files were checked against Delta's kernel and Trino, because the `deltalake` package writes none. No real Hudi
+  table was tried. Applying the deletions would be a feature.
+- **Test.** `test_listed_files_of_a_table_with_deletion_vectors_are_refused` and `test_pattern_in_another_kind_of_table_is_refused` in
+  `tests/unit/data/test_delta_lake.py`.
+- **Cost.** Two more listings for each directory of a wildcard, and one for each of a list, on one rank and once in each launch. **Left:** a
+  list of paths is trusted, so inline deletion vectors, Iceberg's delete files and Hudi's log files are not noticed.
