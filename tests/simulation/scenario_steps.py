@@ -2,7 +2,8 @@
 
 from collections.abc import Collection
 
-from stepmark.protocol.control import Command
+from stepmark.protocol.agent import Rewrite
+from stepmark.protocol.control import Command, JobStatus
 from stepmark.quorum.messages import ConfirmFragments, WriteRecord
 from tests.simulation.checker import get_step
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
@@ -17,6 +18,46 @@ def start_cluster(seed: int = 0, **settings: object) -> Cluster:
     cluster = Cluster(Settings(**settings), seed)
     cluster.run_until_step(4)
     return cluster
+
+
+def start_without_checkpoints(**settings: object) -> Cluster:
+    """Return a cluster with one checkpoint, which takes no other on its own schedule."""
+    options = {"checkpoint_steps": 100_000, "local_snapshots": False, **settings.pop("options", {})}
+    cluster = Cluster(Settings(**{"step_count": 3000, "options": options, **settings}))
+    cluster.run_until(lambda: any(status.step > 2 for status in cluster.list_statuses()), 200)
+    commit_checkpoint(cluster)
+    return cluster
+
+
+def commit_checkpoint(cluster: Cluster) -> None:
+    step = cluster.get_committed_step() + 1
+    cluster.send_command(Command("checkpoint", step))
+    cluster.run_until(lambda: cluster.get_committed_step() >= step, 200)
+
+
+def get_leader_status(cluster: Cluster) -> JobStatus:
+    return cluster.find_leader().get_status()
+
+
+def list_rewrites(cluster: Cluster) -> list[Rewrite]:
+    """Return those that the live agents have been told to run."""
+    directives = (node.machine.directive for node in cluster.list_nodes("agent"))
+    return [directive.rewrite for directive in directives if directive.rewrite]
+
+
+def slow_down_rewrites(cluster: Cluster, seconds: float, kind: str | None = None) -> None:
+    """Each rewrite of the live agents takes this much longer, and reports its progress."""
+    for agent in cluster.list_nodes("agent"):
+
+        def rewrite_slowly(action, agent=agent, rewrite_object=agent.transfers.rewrite_object):
+            for _ in range(round(seconds / 0.1) if kind in (None, action.rewrite.key.kind) else 0):
+                if "rewrite" in agent.transfers.cancelled:
+                    break
+                yield 0.1
+                agent.machine.rewrite_progress += 1
+            return (yield from rewrite_object(action))
+
+        agent.transfers.rewrite_object = rewrite_slowly
 
 
 def stop_and_shut_down(cluster: Cluster) -> None:

@@ -111,7 +111,7 @@ def test_notice_during_another_operation(phase, workers):
     finish_with_new_hosts(cluster, hosts)
 
 
-def test_newest_checkpoint_moves_first_and_at_full_speed():
+def test_output_and_newest_checkpoint_move_first_and_at_full_speed():
     options = {"checkpoint_steps": 10, "keep_checkpoints": 6, "local_snapshots": False}
     cluster = start_machines(workers=6, upload_seconds=0.2, step_count=100, options=options)
     cluster.run_until_step(60)
@@ -123,8 +123,10 @@ def test_newest_checkpoint_moves_first_and_at_full_speed():
     directives = sorted((d for d in directives if d.rewrite), key=lambda d: d.rewrite.key)
     assert all(directive.has_deadline for directive in directives)
     keys = list(dict.fromkeys(directive.rewrite.sources[0].key for directive in directives))
+    output = list_unreadable_keys(cluster, record.iterate_output_objects())
     newest = list_unreadable_keys(cluster, record.checkpoints[-1].list_objects())
-    assert newest and set(keys[: len(newest)]) == set(newest)
+    assert output and set(keys[: len(output)]) == set(output)
+    assert newest and set(keys[len(output) :][: len(newest)]) == set(newest)
 
 
 def test_notice_that_endangers_no_object_leaves_the_transfers_to_the_ranks():
@@ -258,7 +260,6 @@ def test_serving_machines_leave_one_by_one_and_move_nothing_that_the_job_can_los
     assert cluster.checker.newest.version == version
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_two_remaining_machines_get_all_data():
     cluster = start_machines(5, 5, segment_bytes=1000)
     reclaim_hosts(cluster, cluster.hosts[2:])
@@ -278,7 +279,6 @@ def test_successor_of_a_signalled_leader_campaigns_without_delay(seed):
     finish_with_new_hosts(cluster, [leader.host])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_notice_that_lasts_for_one_upload_suffices_during_another():
     """Each upload of the rank takes 18 of the notice's 30 s."""
     cluster = start_machines(step_count=400)

@@ -415,6 +415,7 @@ class AgentMachine:
             return []
         self._published = changes
         self._report_count += 1
+        is_awaited = directive.local_snapshot or directive.has_deadline
         report = AgentReport(
             self._info,
             self._report_count,
@@ -460,6 +461,6 @@ class AgentMachine:
             has_restored=bool(directive.assignment and buffers.restored),
             is_memory_bounded=buffers.is_bounded,
             snapshot_disk_error=self.snapshot_disk_error if buffers.is_bounded else "",
-            upload_fraction=self.upload_fraction if directive.local_snapshot else 0.0,
+            upload_fraction=self.upload_fraction if is_awaited else 0.0,
         )
         return [Publish(report)]

@@ -33,7 +33,7 @@ from stepmark.agent.memory_manager import MemoryManager
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.prestart import PrestartPolicy
 from stepmark.agent.prestart_memory import PrestartMemory
-from stepmark.agent.transfers import Transfers
+from stepmark.agent.transfers import Transfers, create_transfer
 from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.errors import CorruptionError
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
@@ -132,9 +132,6 @@ class AgentNode:
             is_awaited = permit and (permit.hold or (upload.gating and not permit.gated_seconds))
             if is_awaited or progress.activity in ("holding", "throttled"):
                 upload.bytes_per_second = None
-        if self._machine.directive.has_deadline:
-            for task in self._running.keys() & {"upload", "rewrite"}:
-                self._running[task].bytes_per_second = None
         if archive := self._running.get("archive"):
             self._machine.archive_progress = archive.total_bytes
         if rewrite := self._running.get("rewrite"):
@@ -166,10 +163,8 @@ class AgentNode:
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is not directive:
             return
-        source = self._transfers.source
-        source.job_id, source.generation = directive.job_id, directive.read_generation
-        for task in (directive.archive_task, directive.restore, directive.rewrite):
-            source.update_holders(task.holders if task else ())
+        paced = (self._running[task] for task in self._running.keys() & {"upload", "rewrite"})
+        self._transfers.apply_directive(directive, paced)
         self._execute_actions(actions)
         self._machine.file_list_requests = self._workers.answer_requests(directive)
         if directive.spare_buffer_size and not is_extra_agent(self._config.name):
@@ -292,9 +287,8 @@ class AgentNode:
         bytes_per_second: float | None = None,
         gating: Gating | None = None,
     ) -> None:
-        directive = self._machine.directive
-        rate = None if directive.has_deadline else bytes_per_second
-        self._running[task] = transfer = Transfer(directive.job_id, rate, gating)
+        transfer = create_transfer(self._machine.directive, bytes_per_second, gating)
+        self._running[task] = transfer
         future = self._loop.run_in_executor(self._executors[task], work, transfer)
 
         async def wait_for_result() -> None:

@@ -1,4 +1,4 @@
-"""An agent without a worker, which repairs objects while a job that has ended is served."""
+"""An agent without a worker, which only rewrites objects. A machine without agents runs one."""
 
 import asyncio
 import socket
@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from stepmark.agent.actions import AgentAction, CancelTransfer, StartRewrite
 from stepmark.agent.machine import AgentMachine
-from stepmark.agent.transfers import Transfers
+from stepmark.agent.transfers import Transfers, create_transfer
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective
@@ -47,9 +47,7 @@ class RepairNode:
     def _handle_directive(self, directive: AgentDirective) -> None:
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is directive:
-            source = self._transfers.source
-            source.job_id, source.generation = directive.job_id, directive.read_generation
-            source.update_holders(directive.rewrite.holders if directive.rewrite else ())
+            self._transfers.apply_directive(directive, [self._transfer])
             self._execute_actions(actions)
 
     def _execute_actions(self, actions: list[AgentAction]) -> None:
@@ -60,8 +58,8 @@ class RepairNode:
                 case CancelTransfer():
                     self._transfer.cancelled.set()
                 case StartRewrite():
-                    job_id = self._machine.directive.job_id
-                    self._transfer = Transfer(job_id, self._job.upload_bytes_per_second)
+                    rate = self._job.upload_bytes_per_second
+                    self._transfer = create_transfer(self._machine.directive, rate)
                     self._tasks.create_task(self._rewrite_object(action, self._transfer))
 
     async def _rewrite_object(self, action: StartRewrite, transfer: Transfer) -> None:

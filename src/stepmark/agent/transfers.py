@@ -1,7 +1,7 @@
 """The agent's bulk I/O. Each method runs in its own thread."""
 
 from collections import ChainMap
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 
@@ -33,7 +33,7 @@ from stepmark.parts.download import download_object, download_part, get_buffer_s
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.parts.shared_buffer import SharedBuffer
-from stepmark.parts.transfer import Transfer, TransferError
+from stepmark.parts.transfer import Gating, Transfer, TransferError
 from stepmark.parts.units import (
     MINIMUM_PART_BYTES,
     UNIT_ID_BYTES,
@@ -43,7 +43,7 @@ from stepmark.parts.units import (
     sample_digests,
 )
 from stepmark.parts.upload import Uploader
-from stepmark.protocol.agent import Rewrite, RewriteResult, Seal, Snapshot, Upload
+from stepmark.protocol.agent import AgentDirective, Rewrite, RewriteResult, Seal, Snapshot, Upload
 from stepmark.protocol.archive import ArchiveResult, CopyObject
 from stepmark.protocol.config import NodeConfig
 
@@ -51,6 +51,12 @@ KNOWN_BASE_COUNT = 4
 """The two bases that checkpoints alternate between, and those of aborted attempts."""
 _RELEASED_HEADERS = [b"STEPMARK" + version.to_bytes(8, "little") for version in (1, 2, 3)]
 """Such a snapshot reveals the job's arguments, so no new checkpoint keeps it alive as its base."""
+
+
+def create_transfer(
+    directive: AgentDirective, bytes_per_second: float | None, gating: Gating | None = None
+) -> Transfer:
+    return Transfer(directive.job_id, None if directive.has_deadline else bytes_per_second, gating)
 
 
 class Transfers:
@@ -68,6 +74,14 @@ class Transfers:
         """For each recent part, the block digests of its bases; least recently used first."""
         self._sealed: dict[int, tuple[Snapshot, list[bytes]]] = {}
         """By buffer index: the last sealed snapshot, and the digests of its part's blocks."""
+
+    def apply_directive(self, directive: AgentDirective, paced: Iterable[Transfer]) -> None:
+        """Update the holders that downloads read. A deadline lifts the limit of each of paced."""
+        self.source.job_id, self.source.generation = directive.job_id, directive.read_generation
+        for task in (directive.archive_task, directive.restore, directive.rewrite):
+            self.source.update_holders(task.holders if task else ())
+        for transfer in paced if directive.has_deadline else ():
+            transfer.bytes_per_second = None
 
     def seal_snapshot(self, action: StartSeal, _transfer: Transfer) -> Upload:
         lower_thread_priority()

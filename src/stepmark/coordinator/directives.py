@@ -85,7 +85,7 @@ class Directives:
         self._restores = Restores()
         self._rank_placements: dict[int, _Placements] = {}
         """By process id, for the storage and the assignments of _inputs."""
-        self._membership_revision = -1
+        self._membership_revision = (-1, -1)
         self._listings = SpareListings(context)
         self._requested_lists: list[tuple[int, str]] = []
         """The process id and the key of each request for the sizes of a file list."""
@@ -96,7 +96,7 @@ class Directives:
         """Of the directives that their agents have not reported yet."""
 
     def send(self, now: float, inputs: DirectiveInputs) -> None:
-        context, agents = self._context, self._list_agents(inputs.record)
+        context, agents = self._context, self._list_agents()
         index = context.registry.agent_index
         reports = index.list_exceptional_reports()
         requests = [(r.info.process_id, r.file_list_requests) for r in reports]
@@ -111,8 +111,9 @@ class Directives:
         is_changed = common != self._inputs or self._requested_lists != previous
         if requests or self._listings.is_probing:
             is_changed |= self._listings.advance_probe(now, inputs.assignments)
-        if index.membership_revision != self._membership_revision or inputs.record.outcome:
-            self._membership_revision = index.membership_revision
+        revision = (index.membership_revision, context.registry.process_revision)
+        if revision != self._membership_revision or inputs.record.outcome:
+            self._membership_revision = revision
             is_changed |= agents.keys() != self._directives.keys()
         if is_changed:
             self._directives = self._build_directives(inputs, agents)
@@ -137,9 +138,11 @@ class Directives:
                 context.send(process_id, directive)
                 self._send_times[process_id] = now
 
-    def _list_agents(self, record: ControlRecord) -> Mapping[int, AgentReport]:
+    def _list_agents(self) -> Mapping[int, AgentReport]:
         registry = self._context.registry
-        return {**registry.agents, **registry.repair_agents} if record.outcome else registry.agents
+        if registry.repair_agents:
+            return {**registry.agents, **registry.repair_agents}
+        return registry.agents
 
     def _build_directives(
         self, inputs: DirectiveInputs, process_ids: Collection[int]
@@ -159,7 +162,7 @@ class Directives:
         plans = _add_share_bases(inputs.sharing_plans, self._bases)
         is_resharding = bool(inputs.restores) and record.needs_resharding()
         reshardings = build_reshardings(record, inputs.storage) if is_resharding else []
-        agents = self._list_agents(record)
+        agents = self._list_agents()
         rank_template, spare_template = self._build_templates(inputs, agents.values())
         requested = self._list_requested_file_lists(record, rank_template)
         directives, stride = {}, -(-len(process_ids) // MAX_SEQUENCE_RECEIVERS)
@@ -304,9 +307,7 @@ def _choose_placements(inputs: DirectiveInputs, process_id: int, machine: str) -
         return storage.get_placement(machine, ring_fraction, is_even=True), paced
     if (rewrite := inputs.rewrites.get(process_id)) is None:
         return _NO_PLACEMENTS
-    rank = rewrite.key.rank
-    paced = storage.get_paced_placement(machine, rank, world_size)
-    return paced or storage.get_placement(machine, rank / world_size, is_even=True), None
+    return storage.get_rewrite_placement(machine, rewrite.key.rank, world_size), None
 
 
 def _build_directive(

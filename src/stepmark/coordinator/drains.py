@@ -21,9 +21,10 @@ from stepmark.protocol.control import JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Drain, has_majority, has_quorum
-from stepmark.quorum.tolerance import get_tolerance
+from stepmark.quorum.tolerance import RETAINED_PARITY_COUNT, get_tolerance
 
 MAX_RECORDED_DRAINS = 1000
+MIN_EVACUATION_DOMAINS = 2
 NOTICE_SPREAD_HEARTBEATS = 2
 """The notices of one signal to all machines arrive within this time, and must move no data."""
 
@@ -44,6 +45,8 @@ class DrainPlan(NamedTuple):
     """Some of signalled_nodes are not in process_ids yet, because more notices may follow."""
     signalled_launchers: tuple[tuple[str, int], ...] = ()
     """The machine and launch id of every notice that this plan has considered."""
+    needs_other_voters: bool = False
+    """The job ends, and a change of the voters must let the remaining nodes restart it."""
 
     @property
     def is_pending(self) -> bool:
@@ -66,6 +69,8 @@ class Drains:
         self._registry = context.registry
         self._first_attempt = 0
         """From this attempt on, no placement has a node of the plan."""
+        self._released_nodes: Set[int] = frozenset()
+        """They have left a served job without an evacuation, and may still look live."""
         self._is_starting = True
         """Live nodes may have yet to connect to this coordinator."""
 
@@ -90,7 +95,15 @@ class Drains:
             for node in self.drained_nodes
             if node not in storage or storage[node].info.process_id in self.plan.process_ids
         }
+        if complete := [drain for drain in self.plan.drains if drain.is_complete]:
+            self.drained_nodes.update(self._find_live_nodes(complete))
         return self.plan
+
+    def list_reclaimed(self, record: ControlRecord) -> set[int]:
+        """Return the absent nodes of the machines that got SIGTERM. They are not restarting."""
+        machines = {drain.machine for drain in record.membership.drains if drain.is_forced}
+        absent = record.membership.node_names.keys() - self._registry.storage if machines else ()
+        return {node for node in absent if record.get_location(node).machine in machines}
 
     def is_waiting_for_attempt(self, number: int) -> bool:
         """Whether that attempt may upload to a node of a drain, which then cannot complete."""
@@ -166,7 +179,7 @@ class Drains:
             plan = self._create_plan(record, chosen)
             return plan._replace(signalled_nodes=signalled, has_deadline=bool(signalled))
         forced_requests = [request for request in requests if request.is_forced]
-        if not (signalled and self._has_enough_domains(record, chosen + forced_requests)):
+        if not (signalled and self._can_evacuate(record, chosen + forced_requests)):
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
             return plan._replace(must_stop=is_stopping or not is_ending, signalled_nodes=signalled)
         cutoff_time = now - NOTICE_SPREAD_HEARTBEATS * self._context.config.heartbeat_seconds
@@ -175,6 +188,7 @@ class Drains:
         if self._may_leave_served_job(record, signalled):
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
             if not recent:
+                self._released_nodes = signalled
                 return plan._replace(signalled_nodes=signalled)
         elif not is_ending and self._may_proceed_packed(now, record, chosen):
             plan = self._create_plan(record, chosen)
@@ -192,9 +206,8 @@ class Drains:
         """
         nodes = self._registry.storage
         leaving = (nodes[node].info.process_id for node in signalled if node in nodes)
-        if not (
-            record.outcome and self._registry.repair_agents
-        ) or not self.plan.process_ids.isdisjoint(leaving):
+        is_served = any(not r.info.has_target for r in self._registry.repair_agents.values())
+        if not (record.outcome and is_served and self.plan.process_ids.isdisjoint(leaving)):
             return False
         remaining = {
             node
@@ -213,10 +226,14 @@ class Drains:
         plan = self._create_plan(record, [drain for drain in drains if drain.is_complete])
         leaving = self._find_live_nodes(drains)
         remaining = self._registry.get_acceptors().keys() - leaving.keys()
-        has_enough_voters = len(remaining.intersection(self._registry.storage)) >= MINIMUM_VOTERS
-        if has_enough_voters and not has_quorum(record, dict.fromkeys(remaining, False)):
-            removed = (node for drain in drains for node in self._list_node_ids(record, drain))
-            plan = plan._replace(removed_nodes=frozenset(removed))
+        storage_count = len(remaining.intersection(self._registry.storage))
+        lacks_quorum = not has_quorum(record, dict.fromkeys(remaining, False))
+        if storage_count < MINIMUM_VOTERS:  # One signalled node keeps its vote.
+            lacks_quorum = not has_majority(record, remaining)
+        if lacks_quorum or not self._can_store(record, remaining):
+            # The tolerance follows the voters. An absent voter would be needed for the restart.
+            removed = record.get_members() - remaining
+            plan = plan._replace(removed_nodes=frozenset(removed), needs_other_voters=lacks_quorum)
         return plan._replace(process_ids=plan.process_ids.union(leaving.values()))
 
     def _find_live_nodes(self, drains: Iterable[Drain]) -> dict[int, int]:
@@ -228,15 +245,40 @@ class Drains:
             if _get_launcher(report.info) in launchers
         }
 
-    def _has_enough_domains(self, record: ControlRecord, drains: Iterable[Drain]) -> bool:
-        launchers = {drain.launcher for drain in drains}
-        remaining = [
-            (role, info.failure_domain)
-            for role, info in self._registry.list_expected_nodes()
-            if _get_launcher(info) not in launchers
+    def _can_store(self, record: ControlRecord, node_ids: Iterable[int]) -> bool:
+        nodes, tolerance = self._registry.storage, get_tolerance(record)
+        domains = (nodes[node].info.failure_domain for node in node_ids if node in nodes)
+        return tolerance.count_fragments(domains) > tolerance.parity_count
+
+    def _can_evacuate(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
+        """Two domains lower the parity to 1, so only data that would be lost moves to them."""
+        launchers, parity_count = {d.launcher for d in drains}, record.membership.parity_count
+        domains = [
+            info.failure_domain
+            for role, info in self._list_remaining_nodes()
+            if role == "storage" and _get_launcher(info) not in launchers
         ]
-        tolerance = get_tolerance(record).get_minimum()
-        return "storage" not in find_shortages(remaining, 0, tolerance, 0)
+        if len(set(domains)) < MIN_EVACUATION_DOMAINS:
+            return False
+        if len(domains) > min(parity_count, RETAINED_PARITY_COUNT):
+            return True
+        nodes = self._registry.storage.keys()
+        remaining = nodes - self._find_live_nodes(drains)
+        # Serving machines that are ended one by one keep their disks.
+        if len(nodes - remaining - self._released_nodes) > parity_count:
+            return True
+        objects = () if record.outcome else record.iterate_objects()
+        return any(len(remaining.intersection(s.holders)) < s.data_count for s in objects)
+
+    def _list_remaining_nodes(self) -> list[tuple[Role, NodeInfo]]:
+        """A node that has just exited counts if its launcher, which restarts it, is still live."""
+        live = {info.launch_id for info in _list_processes(self._context)}
+        machines = {info.machine for info in _list_processes(self._context)}
+        return [
+            (role, info)
+            for role, info in self._registry.list_expected_nodes()
+            if info.launch_id in live and (info.machine in machines or info.is_in_local_cluster)
+        ]
 
     def _list_idle_drains(
         self, record: ControlRecord, storage: StorageMap, busy_agents: Collection[int]

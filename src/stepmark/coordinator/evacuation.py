@@ -12,7 +12,7 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.drains import DrainPlan, list_needed_nodes
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import ControlRecord, Outcome
+from stepmark.quorum.record import ControlRecord, Outcome, has_quorum
 
 BLOCKED_TIMEOUTS = 2
 """The wait without progress. A launcher that got SIGTERM waits for one failure timeout more."""
@@ -27,6 +27,7 @@ class Evacuation:
         self._context = context
         self._progress_time: float | None = None
         self._needed_nodes: Set[int] = frozenset()
+        self._needed_voters: Set[int] = frozenset()
 
     def observe_progress(
         self,
@@ -40,7 +41,9 @@ class Evacuation:
         """Call it before each write once the job has ended. record must be committed."""
         signalled = plan.signalled_nodes
         self._needed_nodes = signalled and signalled & list_needed_nodes(record, storage)
+        self._needed_voters = signalled and list_needed_voters(self._context, record, plan)
         is_pending = plan.has_deadline and bool(self._needed_nodes or plan.has_recent_notice)
+        is_pending |= plan.needs_other_voters
         is_pending |= bool(
             signalled and (plan.has_deadline or self.is_waiting) and are_voters_changing
         )
@@ -53,15 +56,36 @@ class Evacuation:
         self.released_launchers = () if self.is_waiting else plan.signalled_launchers
 
     def release_outcome(self, outcome: Outcome, plan: DrainPlan) -> Outcome | None:
-        """Return the outcome to propose, or None if it must wait.
-
-        SIGTERM to all machines is an ordinary stop, which needs no message.
-        """
+        """Return the outcome to propose, or None if it must wait."""
         if self.is_waiting:
             return None
-        nodes = self._context.registry.storage
-        machines = {nodes[node].info.machine for node in self._needed_nodes if node in nodes}
-        if outcome.message or not machines or plan.signalled_nodes.issuperset(nodes):
+        if outcome.message:
             return outcome
-        message = f"keep the --dir of {join_names(machines)}, whose data could not be moved"
+        if machines := list_signalled_machines(self._context, plan, self._needed_nodes):
+            message = f"keep the --dir of {join_names(machines)}, whose data could not be moved"
+        elif machines := list_signalled_machines(self._context, plan, self._needed_voters):
+            message = f"keep the --dir of {join_names(machines)}, whose vote a restart needs"
+        else:
+            return outcome
         return replace(outcome, message=message)
+
+
+def list_needed_voters(
+    context: CoordinatorContext, record: ControlRecord, plan: DrainPlan
+) -> set[int]:
+    """Return the signalled members, unless the other live nodes are a quorum after a restart."""
+    remaining = context.registry.get_acceptors().keys() - plan.signalled_nodes
+    can_restart = has_quorum(record, dict.fromkeys(remaining, False))
+    return set() if can_restart else record.get_members() & plan.signalled_nodes
+
+
+def list_signalled_machines(
+    context: CoordinatorContext, plan: DrainPlan, node_ids: Set[int]
+) -> tuple[str, ...]:
+    """Return none after SIGTERM to all machines, which is an ordinary stop."""
+    registry = context.registry
+    if not node_ids or plan.signalled_nodes.issuperset(registry.storage):
+        return ()
+    nodes = registry.storage | registry.witnesses
+    signalled = plan.signalled_nodes.intersection(node_ids, nodes)
+    return tuple(sorted({nodes[node].info.machine for node in signalled}))

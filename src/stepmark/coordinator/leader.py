@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+from collections.abc import Collection
 from functools import partial
 from typing import Literal, NamedTuple
 
@@ -23,6 +24,7 @@ from stepmark.coordinator.outcome import OutcomeDecision, describe_outcome, get_
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.outages import OutageLog
+from stepmark.coordinator.repair_policy import RepairPolicy
 from stepmark.coordinator.resizing import find_resize_refusal
 from stepmark.coordinator.scheduling.drain_preloads import DrainPreloads
 from stepmark.coordinator.scheduling.formation import GroupFormation
@@ -95,6 +97,7 @@ class Leader:
         self.moves = Moves(context, history, self.record)
         self.drains = Drains(context, self.formation.can_pack_ranks)
         self.evacuation = Evacuation(context)
+        self.repair_policy = RepairPolicy(context, self.set_commit)
         self.draining: set[int] = set()
         self.storage = StorageMap({}, (), 1, 1)
         self._context = context
@@ -119,6 +122,15 @@ class Leader:
     @property
     def _outcome(self) -> Outcome | None:
         return self._decision.outcome
+
+    @property
+    def is_moving_data(self) -> bool:
+        """Whether rewrites advance, or yield to a transfer of the ranks."""
+        return self.rewrites.is_moving_data or self.repair_policy.is_yielding
+
+    @property
+    def is_evacuating(self) -> bool:
+        return self.drains.plan.has_deadline and self.is_moving_data
 
     def queue_edit(self, edit: Command) -> None:
         self._writer.checkpoint_index.queue_edit(edit)
@@ -208,14 +220,16 @@ class Leader:
         )
         self._must_stop = plan.must_stop or self._is_at_stop_step()
         self.draining = set(plan.process_ids)
-        self.storage = self._storage_view.get_map(record, self.group, self.draining)
+        self.storage = self._storage_view.get_map(record, self.group, plan)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
-        leaving = plan.signalled_nodes if plan.has_deadline else frozenset()
         nodes = self._membership.choose_storage_nodes(record, registry.storage, plan)
         self._proposer.set_storage_set(nodes)
         if self.group and self.group.has_lost_agent() and not is_ending:
             return  # The generation ends in this tick, and a new plan would delay the election.
-        self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent, leaving)
+        # No repair waits for a node that has left after a notice, or while another one has one.
+        absent = self._membership.recently_absent
+        absent = frozenset() if plan.has_deadline else absent - self.drains.list_reclaimed(record)
+        self.rewrites.plan_tasks(record, self.storage, absent)
 
     def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
@@ -270,6 +284,8 @@ class Leader:
                 if is_draining
                 else LeaderDecision.START_GENERATION
             )
+        elif self._has_stale_resharding(group):
+            return LeaderDecision.START_GENERATION
         elif (
             group.trial.phase is TrialPhase.COMPLETE
             and record.launch.trial_step
@@ -283,12 +299,24 @@ class Leader:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
             due |= record.needs_resharding()  # Until then, each recovery reads the old parts.
+            due |= self.repair_policy.needs_checkpoint and self.rewrites.plan.weak_newest_count > 0
             self.moves.plan_batch(now, record, group, self.draining)
             hold = self._must_stop or is_moving or self.moves.needs_hold
             if any(map(self.drains.is_waiting_for_attempt, group.checkpoints.list_open_attempts())):
                 group.checkpoints.end_gating()
+            if self.drains.plan.has_deadline:
+                leaving = [r for r in group.reports if r.info.process_id in self.draining]
+                group.checkpoints.replace_upload(now, leaving)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
+
+    def _has_stale_resharding(self, group: RankGroup) -> bool:
+        """Whether a rank waits for an object that a repair has replaced since it began to read."""
+        replaced = self.rewrites.restoring_objects.values()
+        if not (replaced and self.record.needs_resharding()) or self._proposer.pending:
+            return False
+        is_waiting = any(report.restore_error for report in group.reports)
+        return is_waiting and not all(map(self.storage.is_readable, replaced))
 
     def _is_at_stop_step(self) -> bool:
         """A job whose last step is --stop-at-step finishes as usual."""
@@ -379,31 +407,24 @@ class Leader:
             return False
         return not self.group.is_running if self.group else self.set_commit.attempt is not None
 
-    def _is_waiting_for_transfers(self) -> bool:
-        """Whether the ranks wait for an upload or a download, which rewrites would slow down."""
-        committer, agents = self._get_committer(), self._context.registry.agents.values()
-        if committer.attempt and committer.permit and committer.permit.hold:
-            is_uploading = any(r.upload and not r.upload.prepared for r in agents)
-            return is_uploading or committer.attempt.confirmation is not None
-        return not (self.group and self.group.is_running) and any(r.restoring for r in agents)
-
     def _advance_rewrites(self, now: float) -> None:
-        is_ending = bool(self._must_stop or self._outcome or self.record.outcome)
-        is_allowed = not (self._is_restoring() or self._outcome or self.record.outcome)
-        if self.drains.plan.is_pending and not self.record.outcome:
-            is_urgent = is_ending or self.rewrites.is_urgent
-            is_allowed = is_urgent or not self._is_waiting_for_transfers()
-        is_allowed |= self.drains.plan.has_deadline and bool(self.get_outcome())
-        spares = self._list_spares() if is_allowed else []
-        if is_allowed and self.drains.plan.has_deadline:
-            idle = self.draining.difference(self.group.assignments if self.group else ())
-            spares += sorted(idle.intersection(self._context.registry.agents))
-        if self.get_outcome():
-            spares += sorted(self._context.registry.repair_agents.keys() - self.draining)
-        ranks = self.group.assignments if is_allowed and self.group else {}
-        if is_ending and self.drains.plan.has_deadline:  # A task can slow no further step.
-            spares, ranks = [*spares, *ranks], {}
-        self.rewrites.advance_tasks(now, self.record, self.storage, spares, ranks)
+        record, drains, committer = self.record, self.drains.plan, self._get_committer()
+        if drains.has_deadline:
+            redundancy = self.rewrites.plan.newest_redundancy or 0
+            committer.check_placement(now, self.storage, redundancy, not drains.has_recent_notice)
+        committer.observe_storage(self.storage)
+        has_ended = bool(self._outcome or record.outcome)
+        limits = self.repair_policy.choose_limits(
+            now,
+            self.rewrites.plan,
+            drains,
+            self.group,
+            self._list_spares,
+            is_stopping=self._must_stop,
+            has_ended=has_ended,
+            are_agents_exiting=has_ended and not self.archive.is_pending(record),
+        )
+        self.rewrites.advance_tasks(now, record, self.storage, limits)
 
     def _advance_archive(self, now: float) -> None:
         record, elapsed_seconds = self.record, self.recorder.log.elapsed_seconds
@@ -422,13 +443,14 @@ class Leader:
         if proposer.pending:
             return
         self._get_committer().abort_if_stored_on(now, self.drains.drained_nodes)
+        self.rewrites.cancel_if_stored_on(self.drains.drained_nodes)
         if has_ended := bool(self.get_outcome() or self._outcome):
             self.evacuation.observe_progress(
                 now,
                 self.record,
                 self.storage,
                 self.drains.plan,
-                self.rewrites.is_evacuating,
+                self.is_evacuating,
                 bool(self._membership.candidates or self.record.membership.next_voters),
             )
         inputs = WriteInputs(
@@ -438,18 +460,23 @@ class Leader:
             storage=self.storage,
             group=self.group,
             committer=self._get_committer(),
+            busy_agents=self._list_busy_agents(now),
             outcome=self.get_outcome() or self._release_outcome(),
             is_outcome_served=self._decision.is_served,
             has_ended=has_ended,
             is_evacuating=self.evacuation.is_waiting,
             is_stopping=bool(self._must_stop or self._outcome or self.record.outcome),
-            is_restoring=self._is_restoring(),
             is_leader_draining=self._context.info.process_id in self.draining,
-            has_pending_drain=self.drains.plan.is_pending,
             is_write_required=proposer.needs_write(nodes),
         )
         if record := self._writer.create_proposal(inputs):
             proposer.propose_record(record, nodes)
+
+    def _list_busy_agents(self, now: float) -> Collection[int]:
+        if self.group:
+            return self.group.assignments
+        is_searched = self.drains.plan.is_pending and not (self._outcome or self.record.outcome)
+        return self.set_commit.list_needed_agents(now, self.record) if is_searched else ()
 
     def _release_outcome(self) -> Outcome | None:
         return self._outcome and self.evacuation.release_outcome(self._outcome, self.drains.plan)

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from itertools import chain
 
 from stepmark.coordinator.checkpoint.holder_groups import update_holder_groups
-from stepmark.coordinator.drains import DrainPlan
+from stepmark.coordinator.drains import MIN_EVACUATION_DOMAINS, DrainPlan
 from stepmark.coordinator.voters import VoterSelection, are_witnesses_useful, choose_witnesses
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.quorum.compat.storage_nodes import list_storage_nodes
@@ -13,7 +13,7 @@ from stepmark.quorum.identities import find_successors
 from stepmark.quorum.manifests.replication import StorageSet
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Location, has_majority
-from stepmark.quorum.tolerance import update_parity_count
+from stepmark.quorum.tolerance import fit_parity_count, update_parity_count
 
 
 class Membership:
@@ -48,10 +48,14 @@ class Membership:
     def choose_storage_nodes(
         self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan
     ) -> StorageSet:
-        """A listed node stays until it drains, is wiped or has long been unavailable."""
+        """A listed node stays until it drains, is wiped or has long been unavailable.
+
+        During a notice no unavailable one stays, because the others may be no majority with it.
+        """
+        absent = () if drains.has_deadline else self._recently_unavailable
         domains = {
             node: record.get_location(node).failure_domain
-            for node in self._recently_unavailable.intersection(list_storage_nodes(record))
+            for node in set(list_storage_nodes(record)).intersection(absent)
         }
         for node, report in nodes.items():
             if report.info.process_id in drains.process_ids:
@@ -89,7 +93,7 @@ class Membership:
         previous = self.candidates
         self.candidates = self._choose_members(record, nodes, eligible, drains, is_ending)
         if self.candidates is None:
-            return record
+            return _fit_parity(record, eligible) if drains.has_deadline and is_ending else record
         is_stale = self._candidate_version.generation != record.version.generation
         if self.candidates != previous or is_stale:
             self._candidate_version = record.version
@@ -199,6 +203,15 @@ class Membership:
             wiped,
         )
         return tuple(sorted(selection.choose_voters()))
+
+
+def _fit_parity(record: ControlRecord, eligible: LiveNodes) -> ControlRecord:
+    """Data that stays on the signalled nodes may be lost, so it moves with any lower parity."""
+    domains = [report.info.failure_domain for report in eligible.values() if not report.is_witness]
+    parity_count = fit_parity_count(record, domains)
+    if parity_count == record.membership.parity_count or len(set(domains)) < MIN_EVACUATION_DOMAINS:
+        return record
+    return record.replace_membership(parity_count=parity_count)
 
 
 def _has_overcounted_domains(record: ControlRecord, nodes: LiveNodes) -> bool:

@@ -6,6 +6,7 @@ from collections import Counter
 from stepmark.coordinator.registry import Registry, Report, get_job_id
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.control import CoordinatorReport
+from stepmark.protocol.packing import is_repair_agent
 from stepmark.protocol.text import join_names
 from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import ControlRecord
@@ -74,7 +75,8 @@ class OtherJobs:
             if is_creator or (is_first_launch and get_job_id(report) < record.job_id)
         ]
         missing_count = record.world_size - len(self._registry.agents)
-        is_short = 0 < missing_count <= sum(isinstance(r, AgentReport) for r in reports)
+        names = (report.info.name for report in reports if isinstance(report, AgentReport))
+        is_short = 0 < missing_count <= sum(not is_repair_agent(name) for name in names)
         is_short &= not has_committed
         self._shortage_time = (self._shortage_time or now) if is_short else None
         is_blocked = now - (self._shortage_time or now) > self._failure_timeout

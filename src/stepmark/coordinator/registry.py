@@ -10,7 +10,7 @@ from stepmark.coordinator.voters import choose_witnesses
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
 from stepmark.protocol.control import CoordinatorReport
-from stepmark.protocol.packing import is_extra_agent
+from stepmark.protocol.packing import is_extra_agent, is_repair_agent
 from stepmark.quorum.identities import is_replaced
 from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import ControlRecord
@@ -41,7 +41,7 @@ class Registry:
         self.agents: Mapping[int, AgentReport] = self.agent_index.reports
         """Those that have worked for another job are left out: they ignore every directive."""
         self.repair_agents: dict[int, AgentReport] = {}
-        """They have no target, and so no worker."""
+        """They have no worker. Those without a target serve a job that has ended."""
         self.node_names: Mapping[int, str] = {}
         """Those of the highest known record."""
         self.coordinators: dict[int, CoordinatorReport] = {}
@@ -317,7 +317,7 @@ class Registry:
         if report.job_id not in (0, self.job_id) and self.job_id:
             self.repair_agents.pop(report.info.process_id, None)
             return self.agent_index.remove_agent(report.info.process_id) is not None
-        if not report.info.has_target:
+        if not report.info.has_target or is_repair_agent(report.info.name):
             self.repair_agents[report.info.process_id] = report
             return report.rewrite is not None
         self.rank_peaks.add_report(report.memory)

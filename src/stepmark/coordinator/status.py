@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.evacuation import list_needed_voters, list_signalled_machines
 from stepmark.coordinator.leader import Leader
 from stepmark.coordinator.recovery.outages import list_stalled_readers
 from stepmark.coordinator.scheduling.launches import list_finished_launchers, list_launcher_ids
@@ -10,14 +11,25 @@ from stepmark.coordinator.scheduling.requirements import list_refusals
 from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import Role
-from stepmark.protocol.control import JobState, JobStatus, NodeStatus, PrestartStatus, TimeProfile
+from stepmark.protocol.control import (
+    FINAL_STATES,
+    JobState,
+    JobStatus,
+    NodeStatus,
+    PrestartStatus,
+    TimeProfile,
+)
 from stepmark.protocol.text import format_count, get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.record import ControlRecord, has_majority
 from stepmark.quorum.redundancy import compute_quorum_redundancy
 
 REPORTED_FAILURE_COUNT = 3
 MAX_PRESTART_ERRORS = 16
+UNMOVABLE_MESSAGE = (
+    "a retained object is unreadable until absent storage nodes return; "
+    "`stepmark verify` names it, and `stepmark pin --remove` gives up a pinned checkpoint"
+)
 THROTTLED_MESSAGE = (
     "steps wait for a checkpoint, because a rank has too much uncommitted output or too many steps"
 )
@@ -32,9 +44,11 @@ def add_leader_status(
     is_active = state in ("running", "waiting") and not leader.record.outcome
     if is_active and group and group.is_throttled(context.config.failure_timeout):
         message = "; ".join(filter(None, (THROTTLED_MESSAGE, message)))
-    if state in ("waiting", "failed") and leader.rewrites.lacks_fragments:
+    if state in ("waiting", "failed") and leader.rewrites.plan.lacks_fragments:
         status = replace(status, loss=status.loss or "fragments")
-    status = leader.drains.add_status(status, leader.record)
+    status = leader.drains.add_status(replace(status, state=state), leader.record)
+    status = _add_needed_machines(status, context, leader)
+    redundancy, newest_redundancy = _compute_redundancies(context, leader)
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
     has_failures = bool(leader.recorder.log.entries)
     attribution = leader.recorder.create_attribution(leader.record) if has_failures else None
@@ -43,7 +57,6 @@ def add_leader_status(
         quarantines.pop(report.info.machine, None)  # Without a spare, it may have kept a rank.
     return replace(
         status.add_archive(leader.record, context.clock.unix_time, leader.archive.get_error()),
-        state=state,
         message=message,
         is_leader=True,
         ended_launch_ids=_list_ended_launch_ids(context, leader),
@@ -55,13 +68,14 @@ def add_leader_status(
         seconds_left=group.get_remaining_seconds(now) if group else None,
         checkpoint_interval_seconds=intervals.checkpoint_seconds if intervals else None,
         snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
-        redundancy=_compute_redundancy(context, leader),
+        redundancy=redundancy,
+        newest_redundancy=newest_redundancy,
         parity_count=leader.record.membership.parity_count,
         fragments_per_domain=leader.storage.tolerance.fragments_per_domain,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         refused_spares=_describe_refused_spares(context, leader),
         prestart=_describe_prestart(context),
-        is_evacuating=leader.rewrites.is_evacuating and status.has_quorum,
+        is_evacuating=leader.is_evacuating and status.has_quorum,
         released_launchers=leader.evacuation.released_launchers,
         extra_agents=leader.formation.packing.agent_names,
         drain_error=_describe_drain_error(context, leader),
@@ -88,7 +102,31 @@ def _describe_drain_error(context: CoordinatorContext, leader: Leader) -> str:
     if all(drain.is_complete for drain in leader.drains.plan.drains):
         return ""
     busy = (context.info.process_id, *(leader.group.assignments if leader.group else ()))
-    return leader.rewrites.last_error if leader.draining.isdisjoint(busy) else ""
+    if leader.is_moving_data or not leader.draining.isdisjoint(busy):
+        return ""
+    if leader.rewrites.plan.has_unmovable_object and not leader.rewrites.plan.repairs:
+        return UNMOVABLE_MESSAGE
+    return leader.rewrites.last_error
+
+
+def _add_needed_machines(
+    status: JobStatus, context: CoordinatorContext, leader: Leader
+) -> JobStatus:
+    """Name the signalled machines that are not drained, but may have to exit."""
+    record, plan = leader.record, leader.drains.plan
+    if not plan.signalled_nodes:
+        return status
+    holders: set[int] = set()
+    if plan.has_deadline or (leader.rewrites.plan.redundancy or 0) < 0:
+        holders = leader.storage.list_recoverable_holders(record)
+    is_released = status.state in FINAL_STATES and not leader.evacuation.is_waiting
+    voters = list_needed_voters(context, record, plan) if is_released else set()
+    needed = {*status.needed_machines, *list_signalled_machines(context, plan, voters)}
+    return replace(
+        status,
+        needed_machines=tuple(sorted(needed)),
+        needed_data_machines=list_signalled_machines(context, plan, holders),
+    )
 
 
 def _describe_refused_spares(context: CoordinatorContext, leader: Leader) -> dict[str, str]:
@@ -248,18 +286,27 @@ def _describe_repeated_failures(leader: Leader) -> str:
     return f"{count} failures since the last checkpoint" if count >= REPORTED_FAILURE_COUNT else ""
 
 
-def _compute_redundancy(context: CoordinatorContext, leader: Leader) -> int | None:
-    """Return how many domains can be lost with every object and a quorum left."""
-    if leader.rewrites.import_count or leader.rewrites.redundancy is None:
-        return None
+def _compute_redundancies(
+    context: CoordinatorContext, leader: Leader
+) -> tuple[int | None, int | None]:
+    """Return how many domains can be lost with a quorum left, and all data or the newest.
+
+    The machines that drain or got SIGTERM count as lost already.
+    """
+    plan, record = leader.rewrites.plan, leader.record
+    if plan.import_count or plan.redundancy is None:
+        return None, None
+    signalled, nodes = leader.drains.plan.signalled_nodes, context.registry.get_acceptors()
     domains = {
         node: report.info.failure_domain
-        for node, report in context.registry.get_acceptors().items()
+        for node, report in nodes.items()
         if report.disk_is_healthy
-        and report.is_confirmed_for(leader.record.job_id)
-        and report.info.process_id not in leader.draining
+        and report.is_confirmed_for(record.job_id)
+        and not (report.info.process_id in leader.draining or node in signalled)
     }
-    electorates = leader.record.list_electorates()
-    voter_redundancy = min(compute_quorum_redundancy(e, domains) for e in electorates)
-    redundancy = min(voter_redundancy, leader.compute_manifest_redundancy(domains))
-    return min(leader.rewrites.redundancy, max(0, redundancy))  # Negative means unreadable.
+    voter_redundancy = min(compute_quorum_redundancy(e, domains) for e in record.list_electorates())
+    limit = min(voter_redundancy, leader.compute_manifest_redundancy(domains))
+    if not signalled or has_majority(record, nodes.keys() - signalled):
+        limit = max(0, limit)  # Negative means unreadable.
+    newest = None if plan.newest_redundancy is None else min(plan.newest_redundancy, limit)
+    return min(plan.redundancy, limit), newest

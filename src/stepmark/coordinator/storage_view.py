@@ -3,6 +3,7 @@
 from stepmark.coordinator.checkpoint.candidates import SpareStorage
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.scheduling.spares import plan_spare_storage
 from stepmark.quorum.record import ControlRecord
@@ -22,7 +23,7 @@ class StorageView:
         self._abort_count_at_commit = 0
 
     def get_map(
-        self, record: ControlRecord, group: RankGroup | None, draining: set[int]
+        self, record: ControlRecord, group: RankGroup | None, drains: DrainPlan
     ) -> StorageMap:
         registry = self._context.registry
         slow_machines = self._context.measurements.slow_machines
@@ -35,7 +36,8 @@ class StorageView:
             registry.storage_revision,
             self._tolerance,
             record.membership.holder_groups,
-            draining,
+            drains.process_ids,
+            drains.signalled_nodes,
             slow_machines,
             spares,
             weights,
@@ -50,7 +52,7 @@ class StorageView:
                 weights, spares = weights | dict.fromkeys(machines, max(weights.values())), None
             self._map = StorageMap(
                 registry.storage,
-                draining,
+                drains.process_ids,
                 record.membership.parity_count,
                 self._context.config.data_fragments,
                 slow_machines,
@@ -60,6 +62,7 @@ class StorageView:
                 abort_count,
                 self._tolerance.fragments_per_domain,
                 record.membership.holder_groups,
+                drains.signalled_nodes,
             )
         return self._map
 

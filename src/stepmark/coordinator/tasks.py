@@ -68,6 +68,10 @@ class TaskScheduler(Generic[ItemT, TaskT]):
             progress.value, progress.change_time = value, now
         return has_advanced
 
+    def get_idle_seconds(self, now: float, process_id: int) -> float:
+        """Return the time since the task has started or advanced."""
+        return now - self._progress[process_id].change_time
+
     def describe_stall(self, now: float, process_id: int) -> str | None:
         progress = self._progress[process_id]
         doublings = self._timeout_doublings[progress.item]

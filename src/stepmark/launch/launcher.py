@@ -23,6 +23,7 @@ from stepmark.launch.serving import (
     has_missed_job,
     is_appointed_standby,
     is_new_launch,
+    list_repair_agents,
     remove_coordinator_target,
     start_repair_agent,
 )
@@ -201,7 +202,7 @@ def run_launch(
         LogForwarder(observer.show_log_line, is_terminating) as logs,
         closing(_StatusPoller(plan)) as poller,
     ):
-        supervisor = Supervisor(plan.nodes, logs.descriptor, plan.lease)
+        supervisor = Supervisor(plan.nodes + list_repair_agents(plan), logs.descriptor, plan.lease)
         launcher, exit_timeout = _identify_launcher(plan), 0.0
         try:
             with supervisor.call_in_polls(partial(poller.follow_coordinators, supervisor)):

@@ -23,6 +23,7 @@ from stepmark.errors import StepmarkError
 from stepmark.protocol.config import NodeConfig, ProcessRole, digest_join_list
 from stepmark.protocol.descendants import compute_tag, kill_tagged, tag_descendants
 from stepmark.protocol.limits import describe_limit
+from stepmark.protocol.packing import is_repair_agent
 from stepmark.protocol.process import bind_to_parent, call_at_parent_exit
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.sockets import receive_message
@@ -42,7 +43,7 @@ class _Shutdown(Exception):
 
 
 def _import_node_class(
-    role: ProcessRole, has_target: bool
+    role: ProcessRole, has_worker: bool
 ) -> Callable[[NodeConfig, NodeInfo, asyncio.TaskGroup], Node]:
     if role == "storage":
         from stepmark.storage.startup import StorageProcess
@@ -56,7 +57,7 @@ def _import_node_class(
         from stepmark.relay.node import RelayNode
 
         return RelayNode
-    if not has_target:
+    if not has_worker:
         from stepmark.agent.repair_node import RepairNode
 
         return RepairNode
@@ -93,7 +94,8 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
     exit_code = 0
     try:
         async with asyncio.TaskGroup() as tasks:
-            node_class = _import_node_class(config.role, info.has_target)
+            has_worker = info.has_target and not is_repair_agent(info.name)
+            node_class = _import_node_class(config.role, has_worker)
             with suppress(ConnectionError):
                 launcher.send(IMPORTED_REPORT)
             node = node_class(config, info, tasks)

@@ -1,4 +1,4 @@
-"""The nodes that a machine runs once its launcher has seen the job's end."""
+"""The nodes that a machine runs for repairs, and once its launcher has seen the job's end."""
 
 from pathlib import Path
 
@@ -8,6 +8,7 @@ from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.supervisor import Supervisor
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import JobStatus
+from stepmark.protocol.packing import format_repair_agent_name
 
 
 def has_missed_job(plan: LaunchPlan, final: JobStatus) -> bool:
@@ -59,10 +60,28 @@ def start_repair_agent(plan: LaunchPlan, supervisor: Supervisor) -> None:
     """It shows the leader that this machine serves, and takes over an ended agent's witness."""
     for node in plan.nodes:
         if node.role == "storage" or (node.witnesses and node.job.target):
-            name, data_dir = f"{plan.machine}/repair", Path(node.run_dir) / "agent-0"
-            agent = replace(node, role="agent", name=name, data_dir=str(data_dir))
             witnesses = node.witnesses if node.role == "agent" else ()
-            supervisor.add_node(remove_target(replace(agent, witnesses=witnesses)))
+            supervisor.add_node(remove_target(_create_repair_agent(node, witnesses)))
+
+
+def list_repair_agents(plan: LaunchPlan) -> list[NodeConfig]:
+    """Return one for a machine with --agents 0, so that repairs go on without worker machines.
+
+    A first host of --join that runs only a coordinator gets none.
+    """
+    roles = {node.role for node in plan.nodes}
+    if not (plan.coordinator and plan.job.target) or "agent" in roles:
+        return []
+    storage = [node for node in plan.nodes if node.role == "storage"]
+    templates = storage or ([] if "coordinator" in roles else [plan.coordinator])
+    return [_create_repair_agent(node) for node in templates]
+
+
+def _create_repair_agent(
+    node: NodeConfig, witnesses: tuple[tuple[str, str], ...] = ()
+) -> NodeConfig:
+    name, data_dir = format_repair_agent_name(node.machine), Path(node.run_dir) / "agent-0"
+    return replace(node, role="agent", name=name, data_dir=str(data_dir), witnesses=witnesses)
 
 
 def remove_target(node: NodeConfig) -> NodeConfig:

@@ -19,6 +19,7 @@ from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CO
 from stepmark.protocol.config import DISK_FILE_COUNT, AgentMemory, NodeConfig, ProcessRole
 from stepmark.protocol.descendants import compute_tag, kill_tagged
 from stepmark.protocol.limits import describe_limit
+from stepmark.protocol.packing import is_repair_agent
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
 from stepmark.reader.lease import RENEWAL_SECONDS, DirectoryLease
 from stepmark.system_calls import create_memory_file, open_pidfd
@@ -51,7 +52,7 @@ class _Slot:
 
 
 def _add_memory(config: NodeConfig) -> NodeConfig:
-    if config.role != "agent" or config.job.target is None:
+    if config.role != "agent" or config.job.target is None or is_repair_agent(config.name):
         return config
     # A download decodes in a second buffer, which takes no memory at other times.
     count = max(2, config.job.snapshot_buffers) if config.job.uses_local_snapshots else 2

@@ -168,6 +168,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     checkpoint_interval_seconds: float | None = None
     snapshot_interval_seconds: float | None = None
     redundancy: int | None = None
+    newest_redundancy: int | None = None
+    """Like redundancy, but without the older checkpoints."""
     loss: LossCause | None = None
     parity_count: int = 1
     fragments_per_domain: int = 1

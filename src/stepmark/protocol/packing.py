@@ -5,6 +5,7 @@ from msgspec import Struct
 PARITY_FRACTION = 0.25
 """Of a part's size: the memory that a download may use for parity, when memory is short."""
 _NAME_INFIX = "/extra-agent-"
+_REPAIR_SUFFIX = "/repair"
 
 
 class MemoryReport(Struct, frozen=True, array_like=True):
@@ -28,6 +29,15 @@ class MemoryReport(Struct, frozen=True, array_like=True):
 
 def format_extra_agent_name(machine: str, index: int) -> str:
     return f"{machine}{_NAME_INFIX}{index}"
+
+
+def format_repair_agent_name(machine: str) -> str:
+    return f"{machine}{_REPAIR_SUFFIX}"
+
+
+def is_repair_agent(name: str) -> bool:
+    """Whether the agent runs no worker, although its launcher may have a target."""
+    return name.endswith(_REPAIR_SUFFIX)
 
 
 def is_extra_agent(name: str) -> bool:

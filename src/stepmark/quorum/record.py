@@ -5,7 +5,7 @@ Invariants:
 - `version.sequence` never decreases from one committed record to the next.
 - The record names every live object, through its catalog in the replicated form.
 - An object that a committed record has retired is never named again, so it may be deleted at any
-  later time, unless `archive.source_keys` lists it.
+  later time, unless `archive.source_keys` or `index.restoring_keys` lists it.
 """
 
 from collections import defaultdict
@@ -433,6 +433,8 @@ class IndexSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     open_attempts: tuple[int, ...] = ()
     adopted_attempt: tuple[int, int] | None = None
     """The generation and number of an earlier attempt that is open too. A write-back sets it."""
+    restoring_keys: tuple[ObjectKey, ...] = ()
+    """Objects that a repair has replaced, and that stay on disk while the ranks restore."""
     leased_steps: tuple[int, ...] = ()
     """Of the checkpoints that commands are reading, for a coordinator that restarts."""
     edit_ids: tuple[int, ...] = ()

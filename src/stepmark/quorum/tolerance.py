@@ -5,7 +5,7 @@ before a change of the voters has been committed.
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from stepmark.quorum.record import ControlRecord
@@ -14,7 +14,7 @@ PARITY_BY_NODE_COUNT = {128: 8, 64: 6, 32: 4, 12: 3}
 MIN_DOMAINS_FOR_TWO_LOSSES = 5
 """With fewer, no majority of the voters survives the loss of two domains."""
 RETAINED_PARITY_COUNT = 2
-"""However few voters remain, the parity count falls no further."""
+"""However few voters remain, the parity count falls no further, except in an evacuation."""
 DATA_PER_PARITY = 4
 NARROW_DATA_COUNT = 8
 """A code has fewer data fragments only if the object is small or the nodes are few."""
@@ -29,10 +29,6 @@ class Tolerance(NamedTuple):
     @property
     def domain_loss_count(self) -> int:
         return self.parity_count // self.fragments_per_domain
-
-    def get_minimum(self) -> "Tolerance":
-        """Return the lowest tolerance that a change of the voters can lead to."""
-        return Tolerance(*(min(RETAINED_PARITY_COUNT, count) for count in self))
 
     def count_fragments(self, domains: Iterable[str]) -> int:
         """Return the width of the widest object. domains has the failure domain of each node."""
@@ -78,6 +74,15 @@ def update_parity_count(record: ControlRecord, domains: Iterable[str]) -> int:
     return max(
         min(record.membership.parity_count, limit), choose_parity_count(domains, requested_count)
     )
+
+
+def fit_parity_count(record: ControlRecord, domains: Collection[str]) -> int:
+    """Return the highest parity count up to record's that nodes in domains can hold, or 1."""
+    for parity_count in range(record.membership.parity_count, 1, -1):
+        tolerance = get_tolerance(record.replace_membership(parity_count=parity_count))
+        if tolerance.count_fragments(domains) > parity_count:
+            return parity_count
+    return 1
 
 
 def _get_default_parity_count(node_count: int, domain_count: int) -> int:

@@ -412,7 +412,7 @@ class StorageMachine:
             for node, fragment in sorted(objects.predecessor_fragments)
             if fragment not in self.inventory
         )
-        source_keys = set(record.archive.source_keys)
+        source_keys = {*record.archive.source_keys, *record.index.restoring_keys}
         retired = sorted(
             fragment
             for fragment in (self.inventory | self._discarded) - self._expected

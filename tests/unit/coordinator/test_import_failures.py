@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.coordinator.checkpoint.placement import StorageMap
-from stepmark.coordinator.checkpoint.rewrites import Rewrites
+from stepmark.coordinator.checkpoint.rewrites import RewriteLimits, Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.registry import Registry
 from stepmark.errors import StepmarkError
-from stepmark.protocol.agent import RewriteResult
+from stepmark.protocol.agent import Placement, RewriteResult
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject, Version
@@ -24,17 +24,18 @@ def run_import(agent_count, failing_count, world_size, is_damage=True):
     context = CoordinatorContext(info, JobConfig(), Registry(5.0))
     agents = context.registry.agents
     for key in range(agent_count):
-        agent_info = SimpleNamespace(name=f"agent-{key}")
+        agent_info = SimpleNamespace(name=f"agent-{key}", machine="host")
         agents[key] = SimpleNamespace(info=agent_info, rewrite=None, rewrite_progress=0)
     record = build_record(
         1, Version(1, 1), world_size, (1,), outputs={0: (OutputSegment(0, 1, STORED),)}
     )
     storage, attempts = StorageMap({}, (), 1, 1), iter(range(1000))
     storage.can_store = lambda: True
+    storage.get_rewrite_placement = lambda *_: Placement((), 1)
     rewrites = Rewrites(context, 1, lambda: next(attempts))
     rewrites.plan_tasks(record, storage, ())
     for now in range(200):
-        rewrites.advance_tasks(now, record, storage, list(agents), ())
+        rewrites.advance_tasks(now, record, storage, RewriteLimits(list(agents)))
         for key, task in rewrites.tasks.items():
             agents[key].rewrite_progress += 1
             if key < failing_count:

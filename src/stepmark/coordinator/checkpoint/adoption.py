@@ -91,7 +91,7 @@ class Adoption:
             for stored in list_weak_objects(rank):
                 if stored.key in self._replacements:
                     continue
-                if storage.get_reported_redundancy(stored) < 0:
+                if not storage.is_readable(stored):
                     raise AttemptFailed(f"the part of rank {rank} is on unavailable storage nodes")
                 self._weak_objects[stored.key] = stored
         intact_ranks = (r for r in self.stored_ranks & survivors if not list_weak_objects(r))

@@ -53,6 +53,10 @@ class CheckpointAttempt:
         """Whether its gating has ended after the snapshot."""
         self.rewritten_keys: Set[ObjectKey] = frozenset()
         """Of the objects that an adoption has stored again for this attempt."""
+        self.storage: StorageMap | None = None
+        """The last one before the snapshot, from which the agents have their placements."""
+        self.notice_time: float | None = None
+        """Since when a rank's machine has a notice during the upload."""
         self._durable_times: dict[int, float] = {}
         """By rank: from when the loss of its machine would not have discarded the snapshot."""
         self._context = context
@@ -210,13 +214,13 @@ class CheckpointAttempt:
         upload = report.upload if self._is_own(report.upload) else None
         return upload is not None and upload.snapshot.held and not upload.snapshot.final
 
-    def _list_objects(self) -> list[StoredObject]:
+    def list_objects(self) -> list[StoredObject]:
         return [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
 
     def _create_confirmation(self) -> HolderConfirmation:
         """Only the final checkpoint reads all output: in each one it would take quadratic time."""
         confirmation = HolderConfirmation(
-            self._context, self._generation, self.number, self._list_objects()
+            self._context, self._generation, self.number, self.list_objects()
         )
         confirmation.checks_output = True
         confirmation.reads_output = self.uploads[0].snapshot.final
@@ -225,7 +229,7 @@ class CheckpointAttempt:
     def _check_reused_objects(self, record: ControlRecord, storage: StorageMap) -> None:
         """Check what this attempt did not upload. A rewrite may have replaced it meanwhile."""
         own_prefix = (self._generation, self.number)
-        reused = [stored for stored in self._list_objects() if stored.key[:2] != own_prefix]
+        reused = [stored for stored in self.list_objects() if stored.key[:2] != own_prefix]
         reusable = record.find_reusable_objects() if reused else set()
         for stored in reused:
             is_retained = stored in reusable or stored.key[:2] == record.index.adopted_attempt

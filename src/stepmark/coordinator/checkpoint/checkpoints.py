@@ -30,6 +30,8 @@ from stepmark.quorum.record import ControlRecord
 PROGRESS_TIMEOUTS = 4
 STOP_TIMEOUTS = 4
 """In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
+REPLACED_UPLOAD_FRACTION = 0.5
+"""An upload that has sent more of a leaving rank's part precedes the held one."""
 PERSISTENT_ABORT_COUNT = 3
 """After this many aborts in a row, the next attempt is not expected to commit either."""
 
@@ -190,6 +192,30 @@ class Checkpoints(Committer):
             attempt.end_gating()
             if not attempt.was_hurried:
                 self._select_mode(is_gated=False)
+
+    def replace_upload(self, now: float, leaving: list[AgentReport]) -> None:
+        """Abort an upload that has barely begun on the leaving ranks, in favor of a held one.
+
+        A notice may be too short for both. A kill of those machines would discard it too. It gets
+        as long as the held snapshot would take, so it is never given up for a step that is slower.
+        """
+        attempt = self.attempt if leaving else None
+        snapshot = attempt and attempt.first_snapshot
+        if not (attempt and snapshot) or attempt.is_local or attempt.uploads or snapshot.held:
+            return
+        attempt.notice_time = attempt.notice_time or now
+        config = self._context.config
+        seconds = 2 * (snapshot.work_seconds + config.heartbeat_seconds)
+        if now - attempt.notice_time < seconds or config.is_milestone(snapshot.step):
+            return
+        uploading = (report for report in leaving if report.upload and not report.upload.prepared)
+        if any(0 < report.upload_fraction < REPLACED_UPLOAD_FRACTION for report in uploading):
+            self._repeat_attempt(now, "a rank's machine got SIGTERM")
+
+    def _repeat_attempt(self, now: float, reason: str) -> None:
+        previous = self._abort_count, self.last_error, self._retry_time
+        super()._repeat_attempt(now, reason)
+        self._abort_count, self.last_error, self._retry_time = previous
 
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
         assert attempt.snapshot_time is not None

@@ -7,7 +7,7 @@ from collections.abc import Callable, Set
 from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.protocol.agent import AgentReport, Permit, Snapshot
+from stepmark.protocol.agent import AgentReport, Permit, Placement, Snapshot
 from stepmark.quorum.record import ControlRecord
 
 
@@ -44,11 +44,32 @@ class Committer(abc.ABC):
 
     def abort_if_stored_on(self, now: float, drained_nodes: Set[int]) -> None:
         """An agent may have started its upload just before it learned of the drain."""
-        if self.attempt and self._is_prepared() and drained_nodes:
-            prepared = (upload.prepared for upload in self.attempt.uploads if upload.prepared)
-            objects = (stored for part in prepared for stored in part.list_objects())
-            if any(not drained_nodes.isdisjoint(stored.holders) for stored in objects):
-                self._abort_attempt(now, "a fragment is on a drained storage node")
+        objects = self.attempt.list_objects() if self.attempt and drained_nodes else ()
+        if self._is_prepared() and any(not drained_nodes.isdisjoint(s.holders) for s in objects):
+            self._repeat_attempt(now, "a fragment is on a drained storage node")
+
+    def check_placement(
+        self, now: float, storage: StorageMap, redundancy: int, may_abort: bool
+    ) -> None:
+        """Let no attempt commit that the loss of the signalled nodes would leave less redundant.
+
+        redundancy is that of the data which it replaces. Without may_abort, the attempt waits.
+        """
+        if (attempt := self.attempt) is None or self._is_proposed() or attempt.is_local:
+            return
+        if attempt.uploads:
+            is_safe = storage.may_replace(attempt.list_objects(), redundancy)
+        else:  # The commit would be refused, so the rest of the upload is not waited for.
+            is_safe = not any(map(storage.is_endangered, self._predict_placements(storage)))
+        if not is_safe and may_abort:
+            self._repeat_attempt(now, "its fragments are on machines that got SIGTERM")
+        elif not is_safe:
+            self._attempt_phase = AttemptPhase.OPEN
+
+    def observe_storage(self, storage: StorageMap) -> None:
+        """Call it with the StorageMap of each tick's directives."""
+        if self.attempt and not (self.attempt.first_snapshot and self.attempt.storage):
+            self.attempt.storage = storage
 
     def handle_write_proposed(self) -> None:
         self.has_garbage = False
@@ -107,6 +128,18 @@ class Committer(abc.ABC):
         self._context.log_event("abort", attempt=self.attempt.number, message=message)
         self.has_garbage = True
         self._close_attempt()
+
+    def _repeat_attempt(self, now: float, reason: str) -> None:
+        """Abort an attempt that has not failed, so that another one starts at once."""
+        self._abort_attempt(now, reason)
+
+    def _predict_placements(self, storage: StorageMap) -> list[Placement]:
+        """Estimate the placement of each rank. Return none if storage is that of the snapshot."""
+        assert self.attempt
+        old, count = self.attempt.storage, self._context.config.workers
+        if old is None or not self.attempt.first_snapshot or old is storage:
+            return []
+        return [old.get_placement("", rank / count, is_even=True) for rank in range(count)]
 
     def _close_attempt(self) -> None:
         if self.attempt and self.attempt.sharing.has_similar_ranks is not None:

@@ -89,6 +89,7 @@ class SetCommit(Committer):
         self._reports: list[AgentReport] = []
         self._timeout: CommitTimeout | None = None
         self._storage_deadline: float | None = None
+        self._search_time: float | None = None
 
     def is_complete(self, record: ControlRecord) -> bool:
         return record.launch.running_generation == self._name
@@ -104,10 +105,20 @@ class SetCommit(Committer):
             numbers + self.adoption.list_open_attempts() if numbers and self.adoption else numbers
         )
 
+    def list_needed_agents(self, now: float, record: ControlRecord) -> list[int]:
+        """Return those whose memory or task the commit needs. A search may wait without a limit."""
+        if self.phase is not SetPhase.SEARCHING:
+            return [*self.snapshots, *(self.adoption.rewrites if self.adoption else ())]
+        if now - (self._search_time or now) > self._context.config.failure_timeout:
+            return []
+        sets = list_local_sets(record, self._context.registry.agents.values())
+        return [process_id for snapshots in sets for process_id in snapshots]
+
     def advance_commit(
         self, now: float, record: ControlRecord, storage: StorageMap, may_wait: bool
     ) -> None:
         if self.phase is SetPhase.SEARCHING:
+            self._search_time = self._search_time or now
             self._search_sets(now, record, storage, may_wait)
         if self.phase is not SetPhase.UPLOADING:
             return
@@ -261,6 +272,10 @@ class SetCommit(Committer):
     def _lacks_rank(self, record: ControlRecord) -> bool:
         ranks = {report.last_rank for report in self._context.registry.agents.values()}
         return not ranks.issuperset(range(record.world_size))
+
+    def _repeat_attempt(self, now: float, reason: str) -> None:
+        super()._repeat_attempt(now, reason)
+        self.phase, self._search_time = SetPhase.SEARCHING, None
 
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
         assert self._timeout

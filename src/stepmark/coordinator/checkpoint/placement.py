@@ -1,6 +1,6 @@
 """Where fragments may go, and which stored fragments are available."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 from functools import cached_property
 from typing import Literal
 
@@ -15,7 +15,7 @@ from stepmark.quorum.record import ControlRecord, StoredObject
 from stepmark.quorum.redundancy import count_tolerated_losses
 from stepmark.quorum.tolerance import Tolerance, get_default_data_count
 
-_NodeState = Literal["usable", "confirmed", "readable"]
+_NodeState = Literal["usable", "remaining", "confirmed", "readable", "readable_remaining"]
 
 
 def count_domains(reports: Iterable[StorageReport]) -> int:
@@ -38,8 +38,14 @@ class StorageMap:
         abort_count: int = 0,
         fragments_per_domain: int = 1,
         holder_groups: HolderGroups = (),
+        signalled_nodes: Set[int] = frozenset(),
     ) -> None:
-        """abort_count is the number of aborts since the last commit. Each adds alternates."""
+        """abort_count is the number of aborts since the last commit. Each adds alternates.
+
+        draining has the processes that get no fragments. The disks of signalled_nodes may be
+        deleted soon, so they count toward no redundancy, even while they still get fragments.
+        """
+        self.signalled_nodes = signalled_nodes
         self.parity_count = parity_count
         self.tolerance = Tolerance(parity_count, fragments_per_domain)
         self._nodes = dict(nodes)
@@ -58,13 +64,16 @@ class StorageMap:
             for node, report in nodes.items()
             if report.disk_is_healthy and report.info.process_id not in draining
         }
+        self._draining = {node for node, r in nodes.items() if r.info.process_id in draining}
         self._readable = {node for node, report in nodes.items() if report.can_read_disk}
         self._writable = {node for node in self._usable if nodes[node].confirmed}
         self._confirmed = {node for node in self._writable if not nodes[node].is_catching_up}
         self._nodes_by_state: dict[_NodeState, set[int]] = {
             "usable": self._usable,
-            "confirmed": self._confirmed,
+            "remaining": self._usable - signalled_nodes,
+            "confirmed": self._confirmed - signalled_nodes,
             "readable": self._readable,
+            "readable_remaining": self._readable - signalled_nodes,
         }
         self._has_distinct_domains = count_domains(nodes.values()) == len(nodes)
         self._damaged_keys = {key for _, key in self._unavailable}
@@ -113,6 +122,28 @@ class StorageMap:
             return None
         return self._paced_chooser.get_placement(machine, rank / world_size, 1 / world_size)
 
+    def get_rewrite_placement(self, machine: str, rank: int, world_size: int) -> Placement:
+        paced = self.get_paced_placement(machine, rank, world_size)
+        return paced or self.get_placement(machine, rank / world_size, is_even=True)
+
+    def is_endangered(self, placement: Placement) -> bool:
+        """Whether a large object with placement would be unreadable without the signalled nodes."""
+        holders = placement.candidates[: placement.max_data_count + placement.parity_count]
+        signalled_count = sum(holder.node_id in self.signalled_nodes for holder in holders)
+        return signalled_count > placement.parity_count
+
+    def may_replace(self, objects: Iterable[StoredObject], redundancy: int) -> bool:
+        """Whether objects may be recorded in place of data that has this redundancy.
+
+        Without the signalled nodes, each must be readable, and no less redundant than that data.
+        """
+        required = max(0, min(redundancy, self.tolerance.domain_loss_count))
+        return all(
+            self.signalled_nodes.isdisjoint(stored.holders)
+            or self.get_redundancy(stored) >= required
+            for stored in objects
+        )
+
     @cached_property
     def _even_chooser(self) -> CandidateChooser:
         return self._create_chooser(Preferences())
@@ -150,19 +181,23 @@ class StorageMap:
             holders.append(holder)
         return tuple(holders)
 
-    def get_redundancy(self, stored: StoredObject, assumed_live: Collection[int] = ()) -> int:
-        """Return how many more domains may fail, of the healthy nodes that are not draining."""
-        return self._count_losses(stored, "usable", assumed_live)[1]
+    def get_redundancy(self, stored: StoredObject) -> int:
+        """Return how many more domains may fail, of the healthy nodes that are not leaving."""
+        return self._count_losses(stored, "remaining")[1]
 
     def get_reported_redundancy(self, stored: StoredObject) -> int:
         """Count only confirmed nodes, because others have not reported their missing fragments.
 
-        The result is negative only if stored cannot be read now.
+        The result is negative only if stored cannot be read without the signalled nodes.
         """
         redundancy = self._count_losses(stored, "confirmed")[1]
         if redundancy >= 0:
             return redundancy
-        return min(0, self._count_losses(stored, "readable")[1])
+        return min(0, self._count_losses(stored, "readable_remaining")[1])
+
+    def is_readable(self, stored: StoredObject) -> bool:
+        """Whether stored can be read now, also from nodes that are leaving."""
+        return self._count_losses(stored, "readable")[1] >= 0
 
     def has_full_redundancy(self, stored: StoredObject, assumed_live: Collection[int] = ()) -> bool:
         """Whether stored survives the loss of as many nodes, and domains, as a new object must."""
@@ -215,6 +250,9 @@ class StorageMap:
         if self._usable.issuperset(stored.holders):
             return False
         return any(node not in self._usable and node not in assumed_live for node in stored.holders)
+
+    def has_draining_holder(self, stored: StoredObject) -> bool:
+        return not self._draining.isdisjoint(stored.holders)
 
     def may_reuse(self, stored: StoredObject) -> bool:
         """Whether stored has full redundancy, on nodes that are trusted with a new fragment."""

@@ -19,6 +19,8 @@ class RepairScope(NamedTuple):
     checkpoints: tuple[Checkpoint, ...]
     samples: list[StoredObject]
     """No object of the other checkpoints has less redundancy than the weakest of these."""
+    newest_samples: list[StoredObject]
+    """They stand for the newest checkpoint if `checkpoints` is empty."""
 
 
 def choose_repair_scope(
@@ -58,10 +60,11 @@ def choose_repair_scope(
     newest = record.checkpoints[-newest_count:]
     samples = [_create_sample(*layout) for layout in layouts]
     if not (chosen or tracked_attempts or damage or any(r.wiped_fragments for r in nodes.values())):
-        newest_samples = [_create_sample(*layout) for layout in _collect_layouts(newest)]
-        if all(map(is_intact, newest_samples)):
-            newest, samples = (), samples + newest_samples
-    return RepairScope((*reversed(chosen), *newest), samples)
+        recent_samples = [_create_sample(*layout) for layout in _collect_layouts(newest)]
+        if all(map(is_intact, recent_samples)):
+            newest_samples = [_create_sample(*layout) for layout in _collect_layouts(newest[-1:])]
+            return RepairScope((), samples + recent_samples, newest_samples)
+    return RepairScope((*reversed(chosen), *newest), samples, [])
 
 
 def _collect_layouts(checkpoints: Iterable[Checkpoint]) -> set[tuple[int, tuple[int, ...]]]:

@@ -1,25 +1,30 @@
 """Repair of damaged objects, compaction of output, and import from an archive.
 
 All three are one operation: an agent reads objects and stores them again under a new key, and
-a commit then replaces the old objects with the new one.
+a commit then replaces the old objects with the new one. The tasks follow repair_plan.py.
 """
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.checkpoint.compaction import apply_merge, find_segments_to_merge
+from stepmark.coordinator.checkpoint.compaction import apply_merge
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
 from stepmark.coordinator.checkpoint.placement import StorageMap
-from stepmark.coordinator.checkpoint.repair_scope import choose_repair_scope
+from stepmark.coordinator.checkpoint.repair_plan import (
+    Priority,
+    Repair,
+    RepairPlan,
+    create_repair_plan,
+)
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.scheduling.launches import is_loss_accepted
 from stepmark.coordinator.scheduling.spares import LARGE_JOB_RANKS
 from stepmark.coordinator.tasks import TaskScheduler
 from stepmark.errors import StepmarkError
-from stepmark.protocol.agent import Holder, Rewrite
+from stepmark.protocol.agent import Holder, Placement, Rewrite
 from stepmark.quorum.record import NO_VERSION, ControlRecord, ObjectKey, StoredObject
 
 IMPORT_FAILURE_LIMIT = 3
@@ -30,18 +35,42 @@ WRITE_INTERVAL_SECONDS_PER_RANK = 200e-6
 """A write costs the leader time for each rank, so finished tasks wait this long for the others."""
 AVOID_TIMEOUTS = 120
 """For this long after a failed task, an agent gets one only if all others have failed too."""
+WASTED_TRANSFER_LIMIT = 3
+"""After this many tasks of one object have moved bytes and failed, its bytes are no progress."""
 
-Plan = tuple[tuple[StoredObject, ...], tuple[int, ...]]
-"""The sources of a rewrite, and the bytes to take from each."""
+
+class RewriteLimits(NamedTuple):
+    """What the job's state leaves to the rewrites. See coordinator/repair_policy.py."""
+
+    idle_agents: Sequence[int] = ()
+    """The process ids of those whose task slows no step, in order of preference."""
+    rank_agents: Collection[int] = ()
+    start_priority: Priority = Priority.COMPACTION
+    """No task of a later priority starts."""
+    keep_priority: Priority = Priority.COMPACTION
+    """The tasks of a later priority are cancelled."""
+    rank_priority: Priority = Priority.ENDANGERED_PIN
+    """Up to this one, and for an object without redundancy, every agent takes a task."""
+    is_throttled: bool = False
+    """Only an eighth of the agents take the other tasks."""
 
 
 @dataclass
 class _Task:
     rewrite: Rewrite
+    placement: Placement
+    """The one that the agent gets with the task."""
+    follows_failure: bool
+    """It then counts as progress only once it has moved bytes."""
     stored: StoredObject | None = None
     confirmation: HolderConfirmation | None = None
     is_ready: bool = False
     is_source_damaged: bool = False
+    has_advanced: bool = False
+
+    @property
+    def source_key(self) -> ObjectKey:
+        return self.rewrite.sources[0].key
 
 
 class Rewrites:
@@ -49,24 +78,20 @@ class Rewrites:
         self, context: CoordinatorContext, generation: int, allocate_attempt: Callable[[], int]
     ) -> None:
         self.has_garbage = False
-        self.redundancy: int | None = None
-        self.lacks_fragments = False
-        """Whether the newest checkpoint, or output that the job still needs, is unreadable."""
-        self.import_count = 0
+        self.plan = RepairPlan()
         self.last_error = ""
         """Of the last task, while there is more to do."""
-        self.is_urgent = False
-        """Without the leaving nodes, an object keeps under half of its redundancy, rounded down."""
+        self.is_moving_data = False
+        """Whether a task has advanced within the failure timeout, or its result is on its way."""
+        self.restoring_objects: dict[ObjectKey, StoredObject] = {}
+        """They have been replaced, but stay on disk while a rank may restore from them."""
         self._context = context
         self._generation = generation
         self._allocate_attempt = allocate_attempt
-        self._plans: list[Plan] = []
-        self._has_deadline = False
         self._first_ready_time: float | None = None
         self._is_write_due = False
         self._confirmations: dict[int, HolderConfirmation] = {}
         """By attempt."""
-        self._live_keys: set[ObjectKey] = set()
         self._planned_for: tuple[object, ...] = ()
         self._planned_checkpoints: object = None
         self._planned_version = NO_VERSION
@@ -76,15 +101,13 @@ class Rewrites:
             STALL_TIMEOUTS * context.config.failure_timeout, 2 * context.config.retry_seconds
         )
         self._damage_counts: Counter[ObjectKey] = Counter()
+        self._wasted_counts: Counter[ObjectKey] = Counter()
         self._agent_failure_times: dict[int, float] = {}
         self._successful_agents: set[int] = set()
 
     @property
-    def is_evacuating(self) -> bool:
-        """Whether objects are leaving nodes that got SIGTERM, and the last task has not failed."""
-        return (
-            self._has_deadline and bool(self.tasks or self._proposed_keys) and not self.last_error
-        )
+    def import_count(self) -> int:
+        return self.plan.import_count
 
     @property
     def tasks(self) -> Mapping[int, _Task]:
@@ -92,138 +115,67 @@ class Rewrites:
         return self._scheduler.running
 
     def plan_tasks(
-        self,
-        record: ControlRecord,
-        storage: StorageMap,
-        recently_absent: Collection[int],
-        leaving_nodes: Set[int] = frozenset(),
+        self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
     ) -> None:
-        """The disks of leaving_nodes may be deleted soon."""
         if record.version != self._planned_version:
             self._planned_version, self._proposed_keys = record.version, set()
         content = (record.outputs, record.index.accepted_lost_keys)
-        inputs = (
-            *content,
-            record.launch,
-            record.membership,
-            storage,
-            recently_absent,
-            leaving_nodes,
-        )
+        inputs = (*content, record.launch, record.membership, storage, recently_absent)
         # A comparison of the checkpoints would decode those that have just been spooled.
         if record.checkpoints is self._planned_checkpoints and self._planned_for == inputs:
             return
         self._planned_checkpoints, self._planned_for = record.checkpoints, inputs
-
-        def is_repairable(stored: StoredObject) -> bool:
-            """A drain also waits for objects with more than parity_count parity fragments."""
-            is_redundant = storage.has_full_redundancy(stored, recently_absent)
-            if is_redundant and not storage.has_unusable_holder(stored, recently_absent):
-                return False
-            return storage.may_be_readable(record, stored) if stored.holders else not record.outcome
-
         keys = [source.key for task in self.tasks.values() for source in task.rewrite.sources]
-        nodes = self._context.registry.storage
-        scope = choose_repair_scope(record, nodes, keys, is_repairable, storage.is_intact)
-        examined = record.replace_index(checkpoints=scope.checkpoints)
-        objects = {stored.key: stored for stored in examined.iterate_objects()}
-        self._live_keys = set(objects)
+        self.plan = create_repair_plan(self._context, record, storage, recently_absent, keys)
         for task in self.tasks.values():
             if self._has_live_sources(task):  # A holder may have returned, or moved.
                 holders = _resolve_holders(record, storage, task.rewrite.sources)
                 task.rewrite = replace(task.rewrite, holders=holders)
-        self._scheduler.retain_items(objects)
-        for key in self._damage_counts.keys() - self._live_keys:
-            del self._damage_counts[key]
-        objects = _omit_intact_duplicates(objects.values(), storage)
-        redundancies = {key: storage.get_reported_redundancy(s) for key, s in objects.items()}
-        lost_output = {
-            key
-            for key, stored in objects.items()
-            if key.kind == "output"
-            and redundancies[key] < 0
-            and stored.holders
-            and storage.is_lost(stored)
-        }
-        ignored = {key for key in lost_output if is_loss_accepted(self._context, record, key)}
-        counted = [r for key, r in redundancies.items() if key not in ignored]
-        counted += map(storage.get_reported_redundancy, scope.samples)
-        self.redundancy = min(counted, default=None)
-        newest = record.replace_index(checkpoints=record.checkpoints[-1:])
-        self.lacks_fragments = (self.redundancy or 0) < 0 and any(
-            stored.holders and redundancies.get(stored.key, 0) < 0 and stored.key not in ignored
-            for stored in newest.iterate_objects()
-        )
-        self.import_count = sum(not stored.holders for stored in objects.values())
-        damaged = list(filter(is_repairable, objects.values()))
-        damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
-        self._has_deadline = any(not leaving_nodes.isdisjoint(s.holders) for s in damaged)
-        self.is_urgent = self._has_deadline and (
-            min(map(storage.get_redundancy, damaged)) < storage.tolerance.domain_loss_count // 2
-        )
-        if self._has_deadline:
-            _sort_by_urgency(damaged, examined, storage)
-        self._plans = [((stored,), (stored.size,)) for stored in damaged]
-        for segments in () if self.import_count or record.outcome else record.outputs.values():
-            if merged := find_segments_to_merge(segments, lost_output):
-                self._plans.append((tuple(s.stored for s in merged), tuple(s.size for s in merged)))
-        if not self._plans:
+        self._scheduler.retain_items(self.plan.live_keys)
+        for counts in (self._damage_counts, self._wasted_counts):
+            for key in [key for key in counts if key not in self.plan.live_keys]:
+                del counts[key]
+        if not self.plan.repairs:
             self.last_error = ""
 
     def advance_tasks(
-        self,
-        now: float,
-        record: ControlRecord,
-        storage: StorageMap,
-        spares: Sequence[int],
-        ranks: Collection[int],
+        self, now: float, record: ControlRecord, storage: StorageMap, limits: RewriteLimits
     ) -> None:
-        """spares and ranks are the process ids that may get a task, in order of preference."""
+        agents = {*limits.idle_agents, *limits.rank_agents} if self.tasks else set()
         for process_id, task in list(self.tasks.items()):
             if error := self._advance_task(now, record, process_id, task):
                 self._record_failure(now, record, process_id, error)
+            elif not self._is_task_needed(task, storage, limits, process_id in agents):
+                self._cancel_task(process_id)
         self._schedule_write(now, record)
         self._confirmations = {
             task.rewrite.key.attempt: task.confirmation
             for task in self.tasks.values()
             if task.confirmation
         }
-        if self.tasks:
-            self._cancel_stalled_task(now, [*spares, *ranks])
-        if not self._plans or not storage.can_store():
-            return
-        agent_count = len(self._context.registry.agents) or len(spares)
-        limit = agent_count if self.import_count or self._has_deadline else max(2, agent_count // 8)
-        agents = self._choose_agents(now, spares, ranks)
-        busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
-        busy |= self._proposed_keys
-        due_plans = (
-            (sources, sizes)
-            for sources, sizes in self._plans
-            if all(s.key not in busy and self._scheduler.is_due(now, s.key) for s in sources)
+        self._cancel_stalled_task(now, agents)
+        if self.plan.repairs and storage.can_store():
+            self._start_tasks(now, record, storage, limits)
+        self.is_moving_data = bool(self._proposed_keys) or any(
+            self._is_task_moving(now, process_id, task) for process_id, task in self.tasks.items()
         )
-        for process_id, (sources, sizes) in self._scheduler.match_agents(due_plans, agents, limit):
-            busy.update(source.key for source in sources)
-            key = ObjectKey(self._generation, self._allocate_attempt(), *sources[0].key[2:])
-            holders = _resolve_holders(record, storage, sources)
-            segments = record.outputs.get(key.rank, ())
-            offset = next((s.offset for s in segments if s.stored == sources[0]), 0)
-            # The archive may have moved. The digests refuse the objects of another one.
-            url = record.index.archive_url and (
-                self._context.config.archive_url or record.index.archive_url
-            )
-            rewrite = Rewrite(key, sources, sizes, holders, url, offset)
-            self._scheduler.start_task(now, process_id, sources[0].key, _Task(rewrite))
 
-    def update_record(
-        self, record: ControlRecord, keys_in_use: Set[ObjectKey] = frozenset()
-    ) -> ControlRecord:
-        """Apply the finished tasks that retire none of keys_in_use. The caller must propose it."""
+    def cancel_if_stored_on(self, drained_nodes: Set[int]) -> None:
+        """A task may have started before the drain."""
+        for process_id, task in list(self.tasks.items()):
+            if task.stored and not drained_nodes.isdisjoint(task.stored.holders):
+                self._cancel_task(process_id)
+
+    def update_record(self, record: ControlRecord, restoring_keys: Set[ObjectKey]) -> ControlRecord:
+        """Apply the finished tasks. The caller must propose the result.
+
+        restoring_keys are of the objects that a rank may still read. It is empty once none does.
+        """
         replacements: dict[ObjectKey, StoredObject] = {}
+        if not restoring_keys:
+            self.restoring_objects = {}
         for process_id, task in list(self.tasks.items()) if self._is_write_due else ():
             if not task.is_ready or task.stored is None:
-                continue
-            if any(source.key in keys_in_use for source in task.rewrite.sources):
                 continue
             self._scheduler.end_task(process_id)
             self._first_ready_time = None
@@ -231,12 +183,16 @@ class Rewrites:
             self._agent_failure_times.pop(process_id, None)
             self.last_error = ""
             self.has_garbage = True
+            if task.source_key in restoring_keys:
+                self.restoring_objects[task.source_key] = task.rewrite.sources[0]
             if len(task.rewrite.sources) == 1:
-                replacements[task.rewrite.sources[0].key] = task.stored
+                replacements[task.source_key] = task.stored
             else:
                 record = apply_merge(record, task.rewrite, task.stored)
             key, source_count = task.stored.key, len(task.rewrite.sources)
             self._context.log_event("rewrite", rank=key.rank, kind=key.kind, sources=source_count)
+        if (keys := tuple(self.restoring_objects)) != record.index.restoring_keys:
+            record = record.replace_index(restoring_keys=keys)
         return record.replace_objects(replacements) if replacements else record
 
     def find_confirmation(self, attempt: int) -> HolderConfirmation | None:
@@ -258,15 +214,86 @@ class Rewrites:
         is_small = record.world_size < LARGE_JOB_RANKS
         self._is_write_due = is_small or is_overdue or ready_count == len(self.tasks)
 
-    def _choose_agents(self, now: float, spares: Sequence[int], ranks: Iterable[int]) -> list[int]:
-        """A task slows a rank, so ranks help only if no spare works or an object is at risk."""
+    def _is_task_needed(
+        self, task: _Task, storage: StorageMap, limits: RewriteLimits, is_agent_allowed: bool
+    ) -> bool:
+        """A result that exists is recorded whatever its priority, unless it is less safe."""
+        if task.stored:
+            redundancy = min(map(storage.get_redundancy, task.rewrite.sources))
+            return storage.may_replace([task.stored], redundancy)
+        repair = self.plan.repairs.get(task.source_key)
+        if repair is None or repair.priority > limits.keep_priority or not is_agent_allowed:
+            return False
+        return not storage.is_endangered(task.placement)
+
+    def _is_task_moving(self, now: float, process_id: int, task: _Task) -> bool:
+        idle_seconds = self._scheduler.get_idle_seconds(now, process_id)
+        if task.confirmation is None and idle_seconds >= self._context.config.failure_timeout:
+            return False
+        if task.has_advanced:
+            return self._wasted_counts[task.source_key] < WASTED_TRANSFER_LIMIT
+        return not (task.follows_failure and self.last_error)
+
+    def _start_tasks(
+        self, now: float, record: ControlRecord, storage: StorageMap, limits: RewriteLimits
+    ) -> None:
+        idle, ranks = self._choose_agents(now, limits)
+        is_rank_required = not idle
+        idle, ranks = (
+            [key for key in keys[::-1] if key not in self.tasks] for keys in (idle, ranks)
+        )
+        throttled_count = max(2, len(self._context.registry.agents) // 8)
+        busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
+        busy |= self._proposed_keys
+        for repair in self.plan.repairs.values():
+            if repair.priority > limits.start_priority or not (idle or ranks):
+                return
+            is_urgent = repair.priority <= limits.rank_priority or repair.redundancy <= 0
+            if limits.is_throttled and not is_urgent and len(self.tasks) >= throttled_count:
+                continue
+            agents = idle or (ranks if is_urgent or is_rank_required else [])
+            keys = [source.key for source in repair.sources]
+            if not agents or any(k in busy or not self._scheduler.is_due(now, k) for k in keys):
+                continue
+            report = self._context.registry.find_agent(agents[-1])
+            assert report
+            placement = storage.get_rewrite_placement(
+                report.info.machine, keys[0].rank, record.world_size
+            )
+            if not storage.is_endangered(placement):
+                busy.update(keys)
+                rewrite = self._create_rewrite(record, storage, repair)
+                task = _Task(rewrite, placement, follows_failure=bool(self.last_error))
+                self._scheduler.start_task(now, agents.pop(), keys[0], task)
+
+    def _create_rewrite(
+        self, record: ControlRecord, storage: StorageMap, repair: Repair
+    ) -> Rewrite:
+        sources = repair.sources
+        key = ObjectKey(self._generation, self._allocate_attempt(), *sources[0].key[2:])
+        holders = _resolve_holders(record, storage, sources)
+        segments = record.outputs.get(key.rank, ())
+        offset = next((s.offset for s in segments if s.stored == sources[0]), 0)
+        # The archive may have moved. The digests refuse the objects of another one.
+        url = record.index.archive_url and (
+            self._context.config.archive_url or record.index.archive_url
+        )
+        return Rewrite(key, sources, repair.sizes, holders, url, offset)
+
+    def _choose_agents(self, now: float, limits: RewriteLimits) -> tuple[list[int], list[int]]:
+        """Return the idle agents and the ranks' agents, without those that have recently failed."""
         start_time = now - AVOID_TIMEOUTS * self._context.config.failure_timeout
         failure_times = {key: t for key, t in self._agent_failure_times.items() if t > start_time}
         self._agent_failure_times = failure_times
-        agents = [key for key in spares if key not in failure_times]
-        if not agents or self.redundancy == 0 or self.is_urgent:
-            agents += (key for key in ranks if key not in failure_times)
-        return agents or sorted([*spares, *ranks], key=failure_times.__getitem__)
+        idle = [key for key in limits.idle_agents if key not in failure_times]
+        ranks = [key for key in limits.rank_agents if key not in failure_times]
+        if idle or ranks:
+            return idle, ranks
+        return sorted([*limits.idle_agents, *limits.rank_agents], key=failure_times.__getitem__), []
+
+    def _cancel_task(self, process_id: int) -> _Task:
+        self.has_garbage = True
+        return self._scheduler.end_task(process_id)
 
     def _cancel_stalled_task(self, now: float, agents: Iterable[int]) -> None:
         """Without another agent, the task goes on: it may only be slow."""
@@ -277,7 +304,7 @@ class Rewrites:
                 if all(agent in self.tasks for agent in agents):
                     self.last_error = self._describe_error(process_id, error)
                 else:
-                    self._scheduler.double_timeout(task.rewrite.sources[0].key)
+                    self._scheduler.double_timeout(task.source_key)
                     self._end_failed_task(now, process_id, error)
                 return
 
@@ -286,7 +313,7 @@ class Rewrites:
         return f"{report.info.name}: {error}" if report else error
 
     def _has_live_sources(self, task: _Task) -> bool:
-        return self._live_keys.issuperset(source.key for source in task.rewrite.sources)
+        return all(source.key in self.plan.live_keys for source in task.rewrite.sources)
 
     def _advance_task(
         self, now: float, record: ControlRecord, process_id: int, task: _Task
@@ -297,7 +324,8 @@ class Rewrites:
         if task.confirmation is None:
             if report is None:
                 return "the agent failed"
-            self._scheduler.observe_progress(now, process_id, report.rewrite_progress)
+            progress = report.rewrite_progress
+            task.has_advanced |= self._scheduler.observe_progress(now, process_id, progress)
             if report.rewrite is None or report.rewrite.key != key:
                 return None
             if (stored := report.rewrite.stored) is None:
@@ -310,10 +338,11 @@ class Rewrites:
         return task.confirmation.error
 
     def _end_failed_task(self, now: float, process_id: int, error: str) -> None:
-        task = self._scheduler.end_task(process_id)
-        self.has_garbage = True
+        task = self._cancel_task(process_id)
         if not self._has_live_sources(task):
             return
+        if task.has_advanced and self._context.registry.find_agent(process_id):
+            self._wasted_counts[task.source_key] += 1
         if task.confirmation is None:  # Otherwise the agent has done its part.
             self._agent_failure_times[process_id] = now
         self.last_error = error = self._describe_error(process_id, error)
@@ -325,7 +354,7 @@ class Rewrites:
         task = self.tasks[process_id]
         source = task.rewrite.sources[0]
         self._end_failed_task(now, process_id, error)
-        if source.key not in self._live_keys:
+        if source.key not in self.plan.live_keys:
             return
         self._scheduler.delay_retry(now, source.key)
         if source.holders or not task.is_source_damaged:
@@ -349,39 +378,6 @@ class Rewrites:
         return process_id in self._successful_agents or (
             have_all_failed and len(agents) >= record.world_size
         )
-
-
-def _omit_intact_duplicates(
-    objects: Iterable[StoredObject], storage: StorageMap
-) -> dict[ObjectKey, StoredObject]:
-    """Keep one of the intact objects with equal holders, and all other objects."""
-    kept, samples = {}, {}
-    for stored in objects:
-        if storage.is_intact(stored):
-            samples[stored.data_count, stored.holders] = stored
-        else:
-            kept[stored.key] = stored
-    return kept | {stored.key: stored for stored in samples.values()}
-
-
-def _sort_by_urgency(
-    objects: list[StoredObject], record: ControlRecord, storage: StorageMap
-) -> None:
-    """Those that would become unreadable come first, and of each kind those that a resume needs.
-
-    A resume needs the newest checkpoint and all output. Pins and milestones precede the rest.
-    """
-    older = sorted(
-        record.checkpoints[:-1], key=lambda c: (not (c.pinned or c.is_milestone), -c.step)
-    )
-    groups = [checkpoint.list_objects() for checkpoint in record.checkpoints[-1:]]
-    groups.append(list(record.iterate_output_objects()))
-    groups += (checkpoint.list_objects() for checkpoint in older)
-    priorities: dict[ObjectKey, int] = {}
-    for priority, group in enumerate(groups):
-        for stored in group:
-            priorities.setdefault(stored.key, priority)
-    objects.sort(key=lambda stored: (storage.get_redundancy(stored) >= 0, priorities[stored.key]))
 
 
 def _resolve_holders(

@@ -27,8 +27,8 @@ def is_recovery(context: CoordinatorContext, record: ControlRecord) -> bool:
 
 def is_job_served(context: CoordinatorContext, record: ControlRecord) -> bool:
     """Whether the machines of a majority have seen the job's end, and stay up for its readers."""
-    registry = context.registry
-    launch_ids = {report.info.launch_id for report in registry.repair_agents.values()}
+    reports = context.registry.repair_agents.values()
+    launch_ids = {report.info.launch_id for report in reports if not report.info.has_target}
     return bool(launch_ids) and _has_majority_of_launchers(context, record, launch_ids)
 
 

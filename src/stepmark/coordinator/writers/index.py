@@ -66,10 +66,9 @@ class IndexWriter:
             record = record.replace_index(adopted_attempt=None)
         if changes.added_snapshot:
             record = record.replace_index(archive=reopen_archive(record.archive))
-        if not inputs.is_restoring:
-            record = self._rewrites.update_record(record)
-        elif inputs.group and inputs.has_pending_drain:
-            record = self._rewrites.update_record(record, inputs.group.list_restoring_keys(record))
+        group = None if inputs.outcome else inputs.group
+        restoring_keys = group.list_restoring_keys(record) if group else set()
+        record = self._rewrites.update_record(record, restoring_keys)
         record = self._archive.update_record(record, elapsed_seconds, inputs.is_evacuating)
         edit, self._edit = self._edit, None
         if edit and (edited := apply_edit(record, edit)):

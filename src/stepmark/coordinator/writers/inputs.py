@@ -1,5 +1,6 @@
 """What the writers of the sections get from the leader, and from each other."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -20,6 +21,8 @@ class WriteInputs:
     storage: StorageMap
     group: RankGroup | None
     committer: Committer
+    busy_agents: Collection[int]
+    """They have a rank, or a local snapshot that may still be committed."""
     outcome: Outcome | None
     """For the new record."""
     is_outcome_served: bool
@@ -27,9 +30,7 @@ class WriteInputs:
     """An outcome is decided, although it may have to wait for an evacuation."""
     is_evacuating: bool
     is_stopping: bool
-    is_restoring: bool
     is_leader_draining: bool
-    has_pending_drain: bool
     is_write_required: bool
     """The proposer needs a commit, even of an unchanged record."""
 

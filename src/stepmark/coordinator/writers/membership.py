@@ -41,8 +41,8 @@ class MembershipWriter:
         return drains.update_record(
             replace(record, membership=updated.membership),
             inputs.storage,
-            [*(inputs.group.assignments if inputs.group else ()), *rewrites.tasks],
-            rewrites.list_open_attempts() + inputs.committer.list_uploading_attempts(),
+            [*inputs.busy_agents, *rewrites.tasks],
+            inputs.committer.list_uploading_attempts(),
             membership.candidates is not None,
         ).membership
 

@@ -1,0 +1,150 @@
+"""Which objects must be rewritten, and in which order. See journal/repair-plan.md.
+
+The plan is a function of the committed record and the StorageMap, and keeps no state of its own.
+"""
+
+import enum
+from collections.abc import Callable, Collection, Iterable, Set
+from typing import NamedTuple
+
+from stepmark.coordinator.checkpoint.compaction import find_segments_to_merge
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.repair_scope import choose_repair_scope
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.scheduling.launches import is_loss_accepted
+from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
+
+
+class Priority(enum.IntEnum):
+    """An object is endangered if it would be unreadable without the leaving nodes."""
+
+    ENDANGERED = enum.auto()
+    """Output, or of the newest checkpoint. Only these precede a checkpoint that ranks wait for."""
+    ENDANGERED_PIN = enum.auto()
+    OUTPUT = enum.auto()
+    NEWEST = enum.auto()
+    PIN = enum.auto()
+    """Milestones too."""
+    OLDER = enum.auto()
+    COMPACTION = enum.auto()
+
+
+class Repair(NamedTuple):
+    priority: Priority
+    redundancy: int
+    sources: tuple[StoredObject, ...]
+    sizes: tuple[int, ...]
+    """The bytes to take from each source."""
+
+
+class RepairPlan(NamedTuple):
+    repairs: dict[ObjectKey, Repair] = {}  # noqa: RUF012
+    """By the key of the first source, in the order in which they start."""
+    live_keys: Set[ObjectKey] = frozenset()
+    """Of the examined objects, which include the sources of all running tasks."""
+    redundancy: int | None = None
+    newest_redundancy: int | None = None
+    """Of the newest checkpoint and the output, which a resume needs."""
+    lacks_fragments: bool = False
+    """Whether the newest checkpoint, or output that the job still needs, is unreadable now."""
+    import_count: int = 0
+    weak_newest_count: int = 0
+    """The objects of the newest checkpoint that need a repair, whether or not one is possible."""
+    is_newest_repairable: bool = True
+    has_unmovable_object: bool = False
+    """An object on a draining node is unreadable now, but absent holders may return."""
+
+
+def create_repair_plan(
+    context: CoordinatorContext,
+    record: ControlRecord,
+    storage: StorageMap,
+    recently_absent: Collection[int],
+    tracked_keys: Iterable[ObjectKey],
+) -> RepairPlan:
+    """The fragments on recently_absent start no repair. tracked_keys are the tasks' sources."""
+
+    def is_weak(stored: StoredObject) -> bool:
+        """A drain also waits for objects with more than parity_count parity fragments."""
+        is_redundant = storage.has_full_redundancy(stored, recently_absent)
+        return not is_redundant or storage.has_unusable_holder(stored, recently_absent)
+
+    def is_repairable(stored: StoredObject) -> bool:
+        if not stored.holders:
+            return not record.outcome
+        return is_weak(stored) and storage.may_be_readable(record, stored)
+
+    nodes = context.registry.storage
+    scope = choose_repair_scope(record, nodes, tracked_keys, is_repairable, storage.is_intact)
+    examined = record.replace_index(checkpoints=scope.checkpoints)
+    live = {stored.key: stored for stored in examined.iterate_objects()}
+    outputs = _omit_intact_duplicates(record.iterate_output_objects(), storage)
+    lost_keys = {s.key for s in outputs if s.holders and storage.is_lost(s)}
+    outputs = [
+        s for s in outputs if not (s.key in lost_keys and is_loss_accepted(context, record, s.key))
+    ]
+    parts = [
+        _omit_intact_duplicates(checkpoint.list_objects(), storage)
+        for checkpoint in scope.checkpoints
+    ]
+    newest = parts[-1] if parts else scope.newest_samples
+    groups = [(Priority.OUTPUT, outputs), (Priority.NEWEST, newest)]
+    for checkpoint, objects in reversed(list(zip(scope.checkpoints, parts, strict=True))[:-1]):
+        is_pin = checkpoint.pinned or checkpoint.is_milestone
+        groups.append((Priority.PIN if is_pin else Priority.OLDER, objects))
+    repairs = _order_repairs(groups, storage, is_repairable)
+    import_count = sum(not stored.holders for stored in live.values())
+    for segments in () if import_count or record.outcome else record.outputs.values():
+        if merged := find_segments_to_merge(segments, lost_keys):
+            sources, sizes = tuple(s.stored for s in merged), tuple(s.size for s in merged)
+            if repairs.keys().isdisjoint(source.key for source in sources):
+                repairs[sources[0].key] = Repair(Priority.COMPACTION, 1, sources, sizes)
+    counted = [stored for _, objects in groups for stored in objects] + scope.samples
+    weak_newest = [stored for stored in newest if stored.holders and is_weak(stored)]
+    return RepairPlan(
+        repairs,
+        live.keys(),
+        min(map(storage.get_reported_redundancy, counted), default=None),
+        min(map(storage.get_reported_redundancy, (*outputs, *newest)), default=None),
+        any(s.holders and not storage.is_readable(s) for s in (*outputs, *newest)),
+        import_count,
+        len(weak_newest),
+        all(stored.key in repairs for stored in weak_newest),
+        any(
+            storage.has_draining_holder(stored)
+            and not (storage.may_be_readable(record, stored) or storage.is_lost(stored))
+            for stored in counted
+        ),
+    )
+
+
+def _order_repairs(
+    groups: Iterable[tuple[Priority, list[StoredObject]]],
+    storage: StorageMap,
+    is_repairable: Callable[[StoredObject], bool],
+) -> dict[ObjectKey, Repair]:
+    """An object of several groups gets the highest priority. Ties keep the order of groups."""
+    repairs: dict[ObjectKey, Repair] = {}
+    for group_priority, objects in sorted(groups, key=lambda group: group[0]):
+        for stored in objects:
+            if stored.key in repairs or not is_repairable(stored):
+                continue
+            priority, redundancy = group_priority, storage.get_redundancy(stored)
+            if redundancy < 0 and priority <= Priority.PIN:
+                is_pin = priority is Priority.PIN
+                priority = Priority.ENDANGERED_PIN if is_pin else Priority.ENDANGERED
+            repairs[stored.key] = Repair(priority, redundancy, (stored,), (stored.size,))
+    return dict(sorted(repairs.items(), key=lambda i: (i[1].priority, max(-1, i[1].redundancy))))
+
+
+def _omit_intact_duplicates(
+    objects: Iterable[StoredObject], storage: StorageMap
+) -> list[StoredObject]:
+    """Keep one of the intact objects with equal holders, and all other objects."""
+    kept, samples = {}, {}
+    for stored in objects:
+        if storage.is_intact(stored):
+            samples[stored.data_count, stored.holders] = stored
+        else:
+            kept[stored.key] = stored
+    return [*kept.values(), *samples.values()]

@@ -1,0 +1,151 @@
+"""Repairs go on in every phase of a job, and restore first what a resume needs."""
+
+import pytest
+from msgspec.structs import replace
+
+from stepmark.protocol.config import ABSENCE_TIMEOUTS
+from stepmark.protocol.control import Command
+from stepmark.protocol.packing import format_repair_agent_name
+from tests.simulation.agent_node import AgentNode
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.notice_faults import create_notice, send_notice
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    commit_checkpoint,
+    find_agent,
+    get_leader_status,
+    has_full_redundancy,
+    list_rewrites,
+    slow_down_rewrites,
+    start_cluster,
+    start_without_checkpoints,
+)
+
+SILENCE_SECONDS = (1 + ABSENCE_TIMEOUTS) * FAILURE_TIMEOUT
+
+
+class RepairNode(AgentNode):
+    """The agent of a machine with --agents 0."""
+
+    def publish(self, report):
+        name = format_repair_agent_name(self.host.name)
+        super().publish(replace(report, info=replace(report.info, name=name)))
+
+
+def is_intact(cluster, objects):
+    node_ids = {host.disk.state.node_id for host in cluster.list_hosts("storage")}
+    return all(node_ids.issuperset(stored.holders) for stored in objects)
+
+
+def test_lost_fragments_are_rebuilt_during_the_setup():
+    cluster = start_cluster(storage_nodes=7, spares=3, setup_seconds=40.0)
+    for _ in range(3):
+        cluster.destroy_host(find_agent(cluster, 1).host)
+        cluster.destroy_host(cluster.list_hosts("storage")[0])
+        cluster.add_hosts([("storage",), ("agent",)])
+        cluster.run_for(LONG_WAIT_SECONDS)
+        assert has_full_redundancy(cluster) and len(cluster.list_events("running")) == 1
+    cluster.run_to_end()
+
+
+def test_storage_machines_repair_and_evacuate_while_no_worker_machine_is_up():
+    cluster = start_cluster(storage_nodes=7, has_witnesses=False)
+    lost, signalled, *others = cluster.list_hosts("storage")
+    for host in cluster.list_hosts("agent"):
+        cluster.destroy_host(host)
+    for host in others:
+        host.processes["agent"] = RepairNode(cluster, host)
+    cluster.destroy_host(lost)
+    cluster.run_until(lambda: has_full_redundancy(cluster), LONG_WAIT_SECONDS)
+    send_notice(cluster, signalled)
+    cluster.run_until(lambda: signalled not in cluster.hosts, FAILURE_TIMEOUT)
+    assert has_full_redundancy(cluster) and get_leader_status(cluster).state == "waiting"
+    cluster.add_hosts([("agent",)] * 2)
+    cluster.run_to_end()
+
+
+def test_repair_keeps_the_objects_that_a_blocked_rank_has_yet_to_restore():
+    cluster = start_cluster(storage_nodes=6, spares=1, step_count=60)
+    ranked = {find_agent(cluster, rank) for rank in range(2)}
+    spare = next(node for node in cluster.list_nodes("agent") if node not in ranked)
+    download_part, end_time = spare.transfers.download_part, cluster.loop.now + LONG_WAIT_SECONDS
+
+    def download_late(*arguments):
+        while cluster.loop.now < end_time:
+            spare.machine.restore_error = "timed out"
+            yield 0.1
+        return (yield from download_part(*arguments))
+
+    spare.transfers.download_part = download_late
+    cluster.destroy_host(find_agent(cluster, 1).host)
+    cluster.destroy_host(cluster.list_hosts("storage")[0])
+    cluster.run_until(lambda: has_full_redundancy(cluster), 0.9 * LONG_WAIT_SECONDS)
+    cluster.run_to_end()
+    assert [event["cause"] for event in cluster.list_events("failure")] == ["lost"]
+
+
+@pytest.mark.parametrize("step_seconds", [0.1, 12.0])
+@pytest.mark.parametrize("spares", [0, 1, 8])
+def test_newest_checkpoint_is_redundant_two_uploads_after_a_silent_machine(spares, step_seconds):
+    """A rewrite takes two uploads. With steps that last longer, no checkpoint is waited for."""
+    upload_seconds = 4.0
+    cluster = start_without_checkpoints(
+        workers=8, spares=spares, storage_nodes=8, step_seconds=step_seconds, has_deltas=False
+    )
+    slow_down_rewrites(cluster, 2 * upload_seconds, kind="part")
+    cluster.destroy_host(cluster.list_hosts("storage")[0])
+    for agent in cluster.list_nodes("agent"):
+        upload_part = agent.transfers.upload_part
+
+        def upload_slowly(action, upload_part=upload_part):
+            yield upload_seconds
+            return (yield from upload_part(action))
+
+        agent.transfers.upload_part = upload_slowly
+    cluster.run_until(
+        lambda: is_intact(cluster, cluster.checker.newest.checkpoints[-1].list_objects()),
+        SILENCE_SECONDS + 2 * upload_seconds + 2 * FAILURE_TIMEOUT,
+    )
+
+
+def test_output_is_repaired_before_older_checkpoints_with_less_redundancy():
+    options = {"keep_checkpoints": 4}
+    cluster = start_without_checkpoints(
+        storage_nodes=6, spares=1, segment_bytes=1000, has_deltas=False, options=options
+    )
+    for _ in range(3):
+        commit_checkpoint(cluster)
+    slow_down_rewrites(cluster, LONG_WAIT_SECONDS, kind="part")
+    first, second, *_ = cluster.list_hosts("storage")
+    old_keys = {s.key for c in cluster.checker.newest.checkpoints[:-1] for s in c.list_objects()}
+    cluster.cut_power(first, second)
+    cluster.delete_fragments(first.disk, [f for f in first.disk.fragments if f.key in old_keys])
+    cluster.destroy_host(second)
+    cluster.run_for(SILENCE_SECONDS)
+    cluster.start(first)
+    cluster.run_until(
+        lambda: is_intact(cluster, cluster.checker.newest.iterate_output_objects()),
+        2 * FAILURE_TIMEOUT,
+    )
+
+
+def test_evacuation_goes_on_at_once_after_the_reclaim():
+    cluster = start_without_checkpoints(storage_nodes=6, spares=2)
+    slow_down_rewrites(cluster, FAILURE_TIMEOUT)
+    host = cluster.list_hosts("storage")[0]
+    cluster.send_command(create_notice(host))
+    cluster.run_until(lambda: cluster.checker.newest.membership.drains)
+    cluster.crash_node(host.processes["storage"])
+    cluster.destroy_host(host)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    assert list_rewrites(cluster) or has_full_redundancy(cluster)
+
+
+def test_stop_cancels_the_repairs():
+    cluster = start_without_checkpoints(storage_nodes=6, spares=2, upload_seconds=1.0)
+    slow_down_rewrites(cluster, 10 * LONG_WAIT_SECONDS)
+    cluster.destroy_host(cluster.list_hosts("storage")[0])
+    cluster.run_until(lambda: list_rewrites(cluster))
+    cluster.send_command(Command("stop"))
+    cluster.run_for(FAILURE_TIMEOUT / 4)
+    assert not list_rewrites(cluster) and get_leader_status(cluster).state == "running"
