@@ -120,7 +120,9 @@ class StorageNode(Node):
             self.cluster.corrupt_fragments(self.disk, [fragment])
         if refusal := self.machine.add_fragment(fragment):
             return refusal.reason
-        self.cluster.checker.observe_access(self.disk, fragment.key.generation)
+        accepted = self.cluster.checker.synced.get(self.disk.state.accepted)
+        if not (accepted and fragment.key[:2] in accepted.index.open_rewrites):
+            self.cluster.checker.observe_access(self.disk, fragment.key.generation)
         return None
 
     def read_fragment(self, job_id: int, generation: int, fragment: FragmentId) -> bytes | str:

@@ -141,6 +141,23 @@ def test_evacuation_goes_on_at_once_after_the_reclaim():
     assert list_rewrites(cluster) or has_full_redundancy(cluster)
 
 
+@pytest.mark.parametrize("phase", ["download", "upload"])
+def test_repair_outlasts_generations_that_are_shorter_than_one_rewrite(phase):
+    cluster = start_without_checkpoints(storage_nodes=6, spares=4, segment_bytes=1000)
+    if phase == "download":
+        slow_down_rewrites(cluster, 5 * FAILURE_TIMEOUT)
+    for agent in cluster.list_nodes("agent") if phase == "upload" else ():
+        agent.transfers.upload_seconds = 3 * FAILURE_TIMEOUT
+    cluster.destroy_host(cluster.list_hosts("storage")[0])
+    cluster.run_until(lambda: list_rewrites(cluster))
+    for _ in range(8):
+        cluster.run_for(1.5 * FAILURE_TIMEOUT)
+        find_agent(cluster, 0).kill_worker()
+    assert len(cluster.list_events("generation")) >= 8
+    assert has_full_redundancy(cluster) and not cluster.list_events("rewrite_failed")
+    cluster.run_until(lambda: not cluster.checker.newest.index.open_rewrites, FAILURE_TIMEOUT)
+
+
 def test_stop_cancels_the_repairs():
     cluster = start_without_checkpoints(storage_nodes=6, spares=2, upload_seconds=1.0)
     slow_down_rewrites(cluster, 10 * LONG_WAIT_SECONDS)

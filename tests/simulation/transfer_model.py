@@ -265,7 +265,7 @@ class Transfers:
         for fragment, holder in streams:
             if (node := self._connect_holder(holder)) is None:
                 errors[fragment.number] = "timeout"
-            elif refusal := node.machine.check_access(job_id, fragment.key.generation):
+            elif refusal := node.machine.check_write(job_id, fragment.key):
                 errors[fragment.number] = refusal.reason
             else:
                 admitted.append((fragment, holder, node))

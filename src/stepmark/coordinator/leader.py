@@ -499,7 +499,8 @@ class Leader:
 
     def _send_directives(self, now: float, is_last: bool) -> None:
         """The last ones cancel uploads and start downloads, which need no election."""
-        group, tasks = self.group, {} if is_last else self.rewrites.tasks
+        group = self.group
+        tasks = self.rewrites.list_lasting_tasks(self.record) if is_last else self.rewrites.tasks
         committed = group and group.checkpoints.committed
         committer = self._get_committer()
         permit, attempt = committer.permit, committer.attempt

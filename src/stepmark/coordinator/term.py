@@ -2,6 +2,7 @@
 
 from stepmark.coordinator.appointments import Appointments
 from stepmark.coordinator.checkpoint.open_attempt import OpenAttempt
+from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.leader import Leader, LeaderDecision, LeaderServices
 from stepmark.coordinator.scheduling.launches import (
@@ -28,6 +29,7 @@ class LeaderTerm:
         self._context = context
         self._services = services
         self._appointments = Appointments(context, join_addresses)
+        self._rewrites: Rewrites | None = None
         self._superseded_launch_ids: tuple[int, ...] = ()
 
     def advance_term(self, now: float, record: ControlRecord, job_conflict: str) -> LeaderDecision:
@@ -75,4 +77,8 @@ class LeaderTerm:
             launch_id=context.info.launch_id,
             uptime_seconds=now - context.registry.start_time,
         )
-        return Leader(context, self._services, self._appointments, self.open_attempt)
+        leader = Leader(context, self._services, self._appointments, self.open_attempt)
+        if self._rewrites:
+            leader.rewrites.inherit_tasks(now, self._rewrites, record)
+        self._rewrites = leader.rewrites
+        return leader

@@ -33,10 +33,6 @@ class WriteFragment(Struct, frozen=True, tag=True):
     size: Annotated[int, Meta(ge=0)]
     is_gated: bool = False
 
-    @property
-    def generation(self) -> int:
-        return self.fragment.key.generation
-
 
 class Credit(Struct, frozen=True, tag=True):
     """For these seconds, the node can receive the bytes before end without delaying a rank.

@@ -433,6 +433,8 @@ class IndexSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     open_attempts: tuple[int, ...] = ()
     adopted_attempt: tuple[int, int] | None = None
     """The generation and number of an earlier attempt that is open too. A write-back sets it."""
+    open_rewrites: tuple[tuple[int, int], ...] = ()
+    """The generation and attempt of each long rewrite. No later generation fences or retires it."""
     restoring_keys: tuple[ObjectKey, ...] = ()
     """Objects that a repair has replaced, and that stay on disk while the ranks restore."""
     leased_steps: tuple[int, ...] = ()
@@ -628,6 +630,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
 
     def is_attempt_resolved(self, generation: int, attempt: int) -> bool:
         """Whether no later record can name an object of attempt unless this one does."""
+        if (generation, attempt) in self.index.open_rewrites:
+            return False
         if generation != self.version.generation:
             is_adopted = (generation, attempt) == self.index.adopted_attempt
             return generation < self.version.generation and not is_adopted

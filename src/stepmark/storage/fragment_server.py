@@ -132,7 +132,10 @@ class FragmentServer:
         self, connection: socket.socket, request: ReadFragment | ReadRange | WriteFragment
     ) -> Refusal | None:
         with self._lock:
-            refusal = self._machine.check_access(request.job_id, request.generation)
+            if isinstance(request, WriteFragment):
+                refusal = self._machine.check_write(request.job_id, request.fragment.key)
+            else:
+                refusal = self._machine.check_access(request.job_id, request.generation)
         if refusal:
             return refusal
         if isinstance(request, WriteFragment):
@@ -196,7 +199,7 @@ class FragmentServer:
         def check_fence() -> None:
             """Writing what the sockets still hold would delay the syncs of the election."""
             with self._lock:
-                refusal = self._machine.check_access(request.job_id, request.generation)
+                refusal = self._machine.check_write(request.job_id, request.fragment.key)
             if refusal:
                 raise ConnectionAbortedError(refusal.message)
 

@@ -254,11 +254,14 @@ class StorageMachine:
             return Refusal("other_job", f"node holds job {self.acceptor.state.job_id:x}")
         return None if generation is None else self._check_generation(generation)
 
+    def check_write(self, job_id: int, key: ObjectKey) -> Refusal | None:
+        return self.check_access(job_id, self._get_write_generation(key))
+
     def add_fragment(self, fragment: FragmentId) -> Refusal | None:
         """Register a verified and synced fragment. It may be acknowledged if this returns None."""
         self.inventory.add(fragment)
         self.unreadable.discard(fragment)
-        return self._check_generation(fragment.key.generation)
+        return self._check_generation(self._get_write_generation(fragment.key))
 
     def discard_fragment(self, fragment: FragmentId) -> None:
         if fragment in self.inventory:
@@ -292,6 +295,11 @@ class StorageMachine:
             (check.end_seconds or running_seconds) - check.start_seconds,
         )
         return [Reply(reply)]
+
+    def _get_write_generation(self, key: ObjectKey) -> int:
+        """A rewrite that the record lists goes on in later generations."""
+        is_open = self._record and key[:2] in self._record.index.open_rewrites
+        return self.acceptor.state.promised_generation if is_open else key.generation
 
     def _check_generation(self, generation: int) -> Refusal | None:
         current = self.acceptor.state.promised_generation

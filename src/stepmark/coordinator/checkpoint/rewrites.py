@@ -58,6 +58,9 @@ class RewriteLimits(NamedTuple):
 @dataclass
 class _Task:
     rewrite: Rewrite
+    attempt: int
+    """In the current generation. It identifies the confirmation."""
+    start_time: float
     placement: Placement
     """The one that the agent gets with the task."""
     follows_failure: bool
@@ -67,6 +70,8 @@ class _Task:
     is_ready: bool = False
     is_source_damaged: bool = False
     has_advanced: bool = False
+    is_long: bool = False
+    """The record must list it in open_rewrites, so that it outlasts the generation."""
 
     @property
     def source_key(self) -> ObjectKey:
@@ -114,6 +119,17 @@ class Rewrites:
         """By the process id of the agent."""
         return self._scheduler.running
 
+    def inherit_tasks(self, now: float, previous: "Rewrites", record: ControlRecord) -> None:
+        """Continue the previous generation's tasks whose fragments record still protects."""
+        self._agent_failure_times = previous._agent_failure_times
+        for process_id, task in previous.list_lasting_tasks(record).items():
+            task.attempt, task.confirmation, task.is_ready = self._allocate_attempt(), None, False
+            self._scheduler.start_task(now, process_id, task.source_key, task)
+
+    def list_lasting_tasks(self, record: ControlRecord) -> dict[int, _Task]:
+        keys = set(record.index.open_rewrites)
+        return {key: task for key, task in self.tasks.items() if task.rewrite.key[:2] in keys}
+
     def plan_tasks(
         self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
     ) -> None:
@@ -147,11 +163,10 @@ class Rewrites:
                 self._record_failure(now, record, process_id, error)
             elif not self._is_task_needed(task, storage, limits, process_id in agents):
                 self._cancel_task(process_id)
+            task.is_long |= now - task.start_time > self._context.config.failure_timeout / 2
         self._schedule_write(now, record)
         self._confirmations = {
-            task.rewrite.key.attempt: task.confirmation
-            for task in self.tasks.values()
-            if task.confirmation
+            task.attempt: task.confirmation for task in self.tasks.values() if task.confirmation
         }
         self._cancel_stalled_task(now, agents)
         if self.plan.repairs and storage.can_store():
@@ -202,7 +217,10 @@ class Rewrites:
         self.has_garbage = False
 
     def list_open_attempts(self) -> list[int]:
-        return [task.rewrite.key.attempt for task in self.tasks.values()]
+        return [task.attempt for task in self.tasks.values()]
+
+    def list_open_rewrites(self) -> tuple[tuple[int, int], ...]:
+        return tuple(task.rewrite.key[:2] for task in self.tasks.values() if task.is_long)
 
     def _schedule_write(self, now: float, record: ControlRecord) -> None:
         """The wait ends before the presence checks expire."""
@@ -263,7 +281,7 @@ class Rewrites:
             if not storage.is_endangered(placement):
                 busy.update(keys)
                 rewrite = self._create_rewrite(record, storage, repair)
-                task = _Task(rewrite, placement, follows_failure=bool(self.last_error))
+                task = _Task(rewrite, rewrite.key.attempt, now, placement, bool(self.last_error))
                 self._scheduler.start_task(now, agents.pop(), keys[0], task)
 
     def _create_rewrite(
@@ -333,7 +351,9 @@ class Rewrites:
                 return report.rewrite.error
             task.stored = stored
             self._successful_agents.add(process_id)
-            task.confirmation = HolderConfirmation(self._context, *key[:2], [stored])
+            task.confirmation = HolderConfirmation(
+                self._context, self._generation, task.attempt, [stored]
+            )
         task.is_ready = task.confirmation.confirm_objects(now, record)
         return task.confirmation.error
 

@@ -81,6 +81,9 @@ class IndexWriter:
         has_new_lease = not set(self._list_leases(inputs)).issubset(
             inputs.committed.index.leased_steps
         )
+        open_rewrites = self._rewrites.list_open_rewrites()
+        if open_rewrites != inputs.committed.index.open_rewrites:
+            return True
         return has_new_lease or self._rewrites.has_garbage or inputs.committer.has_garbage
 
     def complete_section(self, inputs: WriteInputs, record: ControlRecord) -> IndexSection:
@@ -92,6 +95,7 @@ class IndexWriter:
         return record.replace_index(
             next_attempt=self._attempts.next_number,
             open_attempts=tuple(open_attempts),
+            open_rewrites=self._rewrites.list_open_rewrites(),
             leased_steps=self._list_leases(inputs),
         ).index
 
