@@ -16,6 +16,7 @@ from stepmark.quorum.messages import WriteRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.random_faults import ARCHIVE_SEEDS, MANIFEST_SEEDS
 from tests.simulation.scenario_steps import (
+    commit_checkpoint,
     count_prepared_ranks,
     drop_writes_to,
     find_agent,
@@ -92,6 +93,7 @@ def test_repair_rewrites_each_object_once_and_its_writes_reach_few_agents(monkey
         {},
     )
     cluster.run_until_step(60)
+    commit_checkpoint(cluster)  # Damage to the newest checkpoint would start another one.
     cluster.run_for(FAILURE_TIMEOUT)
 
     def observe_directive(_source, target, message):
@@ -100,7 +102,7 @@ def test_repair_rewrites_each_object_once_and_its_writes_reach_few_agents(monkey
             sources.update({r.key: r.sources for r in [message.rewrite] if r})
 
     cluster.network.filters.append(observe_directive)
-    objects = [part.base for part in cluster.checker.newest.checkpoints[-1].parts]
+    objects = [part.base for part in cluster.checker.newest.checkpoints[0].parts]
     for stored in objects:
         fragment, host = list_holders(cluster, stored)[0]
         cluster.delete_fragments(host.disk, [fragment])

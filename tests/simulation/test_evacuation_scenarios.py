@@ -251,6 +251,18 @@ def test_serving_machines_are_told_that_a_restart_needs_their_votes():
     assert (status.needed_machines, status.needed_data_machines) == (("host3", "host4"), ())
 
 
+def test_next_leader_gives_no_vote_back_to_the_machines_that_a_served_job_has_released():
+    cluster = start_machines(9, 5, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    hosts = cluster.hosts[5:]
+    signal_hosts(cluster, hosts)
+    cluster.run_until(lambda: len(get_leader_status(cluster).released_launchers) == 4)
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert list_voter_names(cluster).isdisjoint(host.name for host in hosts)
+
+
 def test_drain_waits_for_the_commit_of_the_local_snapshot_of_its_machine():
     options = {"checkpoint_steps": 1000, "snapshot_seconds": 1.0}
     cluster = Cluster(Settings(spares=1, has_witnesses=False, step_count=200, options=options))

@@ -323,7 +323,9 @@ class Leader:
         committed = self.group and self.group.checkpoints.committed
         is_final = committed.final if committed else self.record.finished
         stop_step = self._context.config.stop_at_step
-        return self.record.get_committed_step() == stop_step and not is_final
+        is_at_step = self.record.get_committed_step() == stop_step and not is_final
+        # An import ends first.
+        return is_at_step and all(stored.holders for stored in self.record.iterate_objects())
 
     def _is_recording_handover(self) -> bool:
         """Until that write has committed, the next leader would log this one's end as a failure."""

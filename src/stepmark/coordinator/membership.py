@@ -60,6 +60,8 @@ class Membership:
         for node, report in nodes.items():
             if report.info.process_id in drains.process_ids:
                 domains.pop(node, None)
+            elif node in drains.signalled_nodes and node not in record.storage_nodes:
+                continue
             elif report.disk_is_healthy and not report.is_witness:
                 domains[node] = report.info.failure_domain
         return StorageSet(domains)
@@ -151,6 +153,7 @@ class Membership:
             for node, report in nodes.items()
             if report.disk_is_healthy
             and report.info.process_id not in drains.process_ids
+            and (node in members or node not in drains.signalled_nodes)
             and (node in members or (report.confirmed and report.promised_generation == generation))
         }
 

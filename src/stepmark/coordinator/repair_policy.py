@@ -66,7 +66,7 @@ class RepairPolicy:
         is_throttled = is_stepping and not (drains.has_deadline or plan.import_count)
         limits = RewriteLimits(idle, ranks, is_throttled=is_throttled)
         is_overdue = now - (self._damage_time or now) >= self._context.config.failure_timeout
-        if is_overdue and not drains.has_deadline:
+        if (is_overdue or not is_stepping) and not drains.has_deadline:
             limits = limits._replace(rank_priority=Priority.NEWEST)
         if has_ended:
             return limits

@@ -9,6 +9,7 @@ from stepmark.agent.pacing import UploadPacer
 from stepmark.coordinator.checkpoint.intervals import Intervals
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.scheduling.spares import plan_spare_storage
 from stepmark.coordinator.storage_view import StorageView
@@ -91,7 +92,7 @@ def test_spare_takes_as_much_of_a_gated_upload_as_the_fastest_rank():
     times = SimpleNamespace(step_seconds=2.0)
     group.reports = [SimpleNamespace(info=r.info, step_times=times) for r in group.reports]
     context.measurements.receiver_weights = {f"m{rank}": 1 + rank % 2 for rank in range(RANK_COUNT)}
-    storage = StorageView(context).get_map(record, group, set())
+    storage = StorageView(context).get_map(record, group, DrainPlan())
     assert storage.get_paced_placement("m0", 0, RANK_COUNT) is None
     placements = [storage.get_placement(f"m{rank}", 0.0) for rank in range(RANK_COUNT)]
     counts = Counter(holder.node_id for p in placements for holder in p.candidates[:10])
