@@ -87,13 +87,15 @@ def test_unchanged_placements_are_not_sent_again():
 def test_repair_rewrites_each_object_once_and_its_writes_reach_few_agents(monkeypatch):
     monkeypatch.setattr(directives, "MAX_SEQUENCE_RECEIVERS", 2)
     settings = {"workers": 6, "spares": 1, "storage_nodes": 5, "step_count": 1000}
+    settings["has_deltas"] = False
     cluster, receivers, sources = (
-        Cluster(Settings(options={"checkpoint_steps": 60}, **settings)),
+        Cluster(Settings(options={"checkpoint_steps": 60, "keep_checkpoints": 4}, **settings)),
         set(),
         {},
     )
     cluster.run_until_step(60)
-    commit_checkpoint(cluster)  # Damage to the newest checkpoint would start another one.
+    for _ in range(3):  # The ranks would hear of damage to the newest checkpoint or its bases.
+        commit_checkpoint(cluster)
     cluster.run_for(FAILURE_TIMEOUT)
 
     def observe_directive(_source, target, message):

@@ -186,6 +186,17 @@ def test_sigterm_to_the_last_machines_cancels_the_rewrites_of_the_first_notices(
     cluster.run_until(lambda: cluster.checker.newest.outcome, 2 * FAILURE_TIMEOUT)
 
 
+def test_sigterm_to_all_machines_takes_one_upload_if_another_has_just_begun():
+    cluster = start_machines(8, 4)
+    agent = find_agent(cluster, 3)
+    start_slow_upload(cluster, agent, 10)
+    cluster.run_until(lambda: agent.machine.upload_fraction)
+    start_slow_upload(cluster, agent, 10)
+    signal_hosts(cluster, cluster.hosts)
+    cluster.run_until(lambda: cluster.checker.newest.outcome, 13 * FAILURE_TIMEOUT)
+    assert cluster.list_events("commit")[-1]["held"]
+
+
 def test_sigterm_to_all_machines_commits_at_once_after_a_loss():
     cluster = start_machines(12, 3, options={"checkpoint_steps": 10})
     rank_hosts = [find_agent(cluster, rank).host for rank in range(3)]

@@ -415,7 +415,7 @@ class AgentMachine:
             return []
         self._published = changes
         self._report_count += 1
-        is_awaited = directive.local_snapshot or directive.has_deadline
+        is_awaited = directive.permit and directive.permit.hold
         report = AgentReport(
             self._info,
             self._report_count,

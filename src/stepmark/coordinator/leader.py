@@ -304,8 +304,10 @@ class Leader:
             hold = self._must_stop or is_moving or self.moves.needs_hold
             if any(map(self.drains.is_waiting_for_attempt, group.checkpoints.list_open_attempts())):
                 group.checkpoints.end_gating()
-            if self.drains.plan.has_deadline:
-                leaving = [r for r in group.reports if r.info.process_id in self.draining]
+            if hold and (launchers := set(self.drains.plan.signalled_launchers)):
+                leaving = [
+                    r for r in group.reports if (r.info.machine, r.info.launch_id) in launchers
+                ]
                 group.checkpoints.replace_upload(now, leaving)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE

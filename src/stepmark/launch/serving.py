@@ -70,7 +70,7 @@ def list_repair_agents(plan: LaunchPlan) -> list[NodeConfig]:
     A first host of --join that runs only a coordinator gets none.
     """
     roles = {node.role for node in plan.nodes}
-    if not (plan.coordinator and plan.job.target) or "agent" in roles:
+    if not (plan.machine and plan.coordinator and plan.job.target) or "agent" in roles:
         return []
     storage = [node for node in plan.nodes if node.role == "storage"]
     templates = storage or ([] if "coordinator" in roles else [plan.coordinator])

@@ -440,7 +440,7 @@ class AgentReport(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     snapshot_disk_error: str = ""
     """With is_memory_bounded, why the disk has no snapshots."""
     upload_fraction: float = 0.0
-    """With a local_snapshot or a deadline: of the upload's planned bytes, those that are sent."""
+    """With a permit that holds: of the upload's planned bytes, those that are sent."""
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""
