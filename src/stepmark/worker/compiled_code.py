@@ -16,6 +16,7 @@ from stepmark.worker.user_code import call_after_import
 
 COMPILED_SHAPES_NAME = "torch.compile<shapes>"
 _ADVICE = f'or accept that with worker.steps(..., process_local=["{COMPILED_SHAPES_NAME}"])'
+_HISTORY_DEPENDENT_STANCES = ("eager_then_compile", "aot_eager_then_compile", "eager_on_recompile")
 _patches = ExitStack()
 _refusals: list[UsageError] = []
 """Dynamo wraps an exception, and with `suppress_errors` runs the function eagerly instead."""
@@ -49,6 +50,7 @@ def _configure_dynamo() -> None:
     torch, dynamo = sys.modules["torch"], importlib.import_module("torch._dynamo")
     call_compiler = dynamo.output_graph.OutputGraph.call_user_compiler
     exceeds_limit = dynamo.convert_frame.exceeds_recompile_limit
+    choose_callback = dynamo.eval_frame._callback_from_stance
 
     def compile_static_graph(graph: object, module: object, inputs: list[object]) -> object:
         if any(isinstance(value, torch.SymInt) for value in inputs):
@@ -73,6 +75,17 @@ def _configure_dynamo() -> None:
             )
         return result
 
+    def check_stance(callback: object) -> object:
+        if callback and (stance := dynamo.eval_frame._stance.stance) in _HISTORY_DEPENDENT_STANCES:
+            _refusals.append(
+                UsageError(
+                    f"torch.compile has the stance {stance!r}, so the earlier calls of a process "
+                    f"decide which calls run eagerly. Use the default stance, {_ADVICE}"
+                )
+            )
+        return choose_callback(callback)
+
+    _replace_attribute(dynamo.eval_frame, "_callback_from_stance", check_stance)
     _replace_attribute(dynamo.output_graph.OutputGraph, "call_user_compiler", compile_static_graph)
     _replace_attribute(dynamo.convert_frame, "exceeds_recompile_limit", check_limit)
     _replace_attribute(dynamo.config, "automatic_dynamic_shapes", False)

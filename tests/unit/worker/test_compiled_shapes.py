@@ -126,3 +126,15 @@ def test_limit_applies_in_another_thread():
         executor.submit(list_compiled_sizes, range(2, 12), dynamic=False).result()
     with pytest.raises(UsageError, match="recompile_limit"):
         check_compilations()
+
+
+@pytest.mark.parametrize("stance", ["eager_then_compile", "eager_on_recompile"])
+def test_stance_that_depends_on_earlier_calls_is_refused(stance):
+    require_static_shapes([])
+    with torch.compiler.set_stance("force_eager"):
+        list_compiled_sizes([3])
+    check_compilations()
+    with torch.compiler.set_stance(stance):
+        list_compiled_sizes([3])
+    with pytest.raises(UsageError, match=f"has the stance '{stance}'"):
+        check_compilations()
