@@ -17,7 +17,8 @@ class CoordinatorNode(Node):
         super().__init__(cluster, host, "coordinator")
         config = cluster.config
         if not host.has_target:
-            config = type(config)(failure_timeout=config.failure_timeout)
+            names = ("failure_timeout", "accept_bare_majority")
+            config = type(config)(**{name: getattr(config, name) for name in names})
         join = host.join_addresses or host.seed_addresses
         priority = join.index(self.info.address) if self.info.address in join else None
         rng = random.Random(self.info.process_id)

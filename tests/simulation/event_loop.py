@@ -64,6 +64,8 @@ class Host:
     """With the buffers, it outlives an agent, but not a power loss."""
     slowness: float = 1.0
     has_target: bool = True
+    runs_workers: bool = True
+    """False models --agents 0, with which the agent only repairs."""
     parent: "Host | None" = None
     """This host models only the extra agent of parent, whose name and network it shares."""
     failure_domain: str | None = None

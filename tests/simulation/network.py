@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from stepmark.protocol.config import digest_join_list
-from stepmark.protocol.packing import format_extra_agent_name
+from stepmark.protocol.packing import format_extra_agent_name, format_repair_agent_name
 from stepmark.quorum.messages import NodeInfo
 from tests.simulation.event_loop import EventLoop, Host, Process
 
@@ -72,6 +72,12 @@ class Network:
         self._loop.schedule(delay, target, target.receive, source, message)
 
 
+def _format_name(host: Host, role: str) -> str:
+    if role == "agent" and not host.runs_workers:
+        return format_repair_agent_name(host.name)
+    return format_extra_agent_name(host.name, 0) if host.parent else f"{host.name}-{role}"
+
+
 class Node(Process, ABC):
     """A process that drives one production state machine, as its I/O layer does."""
 
@@ -83,7 +89,7 @@ class Node(Process, ABC):
         self.info = NodeInfo(
             process_id=1 + cluster.rng.getrandbits(62),
             launch_id=cluster.launch_id,
-            name=format_extra_agent_name(host.name, 0) if host.parent else f"{host.name}-{role}",
+            name=_format_name(host, role),
             machine=host.name,
             failure_domain=host.get_domain(),
             address=(host.name, EXTRA_AGENT_PORT if host.parent else PORTS[role]),

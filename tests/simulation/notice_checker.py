@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Iterable
 
+from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.protocol.control import JobStatus
 from stepmark.quorum.record import ControlRecord, StoredObject
 from tests.simulation.event_loop import Host
@@ -14,7 +15,7 @@ POLL_SECONDS = 0.5
 DELIVERY_SECONDS = 1.0
 """Until the leader knows of a notice, apart from the delay of its own messages."""
 TRANSFER_FACTOR = 2
-SLACK_TIMEOUTS = 3
+SLACK_TIMEOUTS = 2
 SLACK_ROUND_TRIPS = 12
 """A notice suffices if it lasts for TRANSFER_FACTOR transfers of the needed objects, and for
 these failure timeouts and round trips to the leader."""
@@ -22,6 +23,8 @@ DETECTION_TIMEOUTS = 4
 """Until the leader has given up on a silent machine, or has been replaced."""
 IDLE_TIMEOUTS = 4
 """A command may wait this long while no byte moves and the leader gives no reason."""
+HELD_STEP_COUNT = 3
+"""It also waits for the steps that precede a held checkpoint."""
 
 
 def list_checkpoint_objects(record: ControlRecord) -> list[StoredObject]:
@@ -43,8 +46,12 @@ class NoticeChecker:
 
     def __init__(self, cluster) -> None:
         self.commands: list[SignalledCommand] = []
-        self.safe_time = math.inf
-        """Notices that last until then must lose nothing."""
+        self._safe_time = 0.0
+        """From then on, the job must survive the loss of all signalled machines."""
+        self._fault: tuple[float, float] | None = None
+        """The time of the last fault, and its transfer time, while the job would not survive."""
+        self._end_time = self._partition_start = math.inf
+        self._partition_end = 0.0
         self._cluster = cluster
         self._record: ControlRecord | None = None
         self._notice_times: dict[int, float] = {}
@@ -69,6 +76,12 @@ class NoticeChecker:
         self._notice_times[command.host.disk.state.node_id] = self._cluster.loop.now
         self.observe_fault(0)
 
+    def observe_partition(self, seconds: float) -> None:
+        self._partition_start = min(self._partition_start, self._cluster.loop.now)
+        self._partition_end = max(self._partition_end, self._cluster.loop.now + seconds)
+        self._cluster.loop.schedule(seconds, None, self.observe_fault)
+        self.observe_fault()
+
     def observe_loss(self, host: Host) -> None:
         self._loss_times[host.disk.state.node_id] = self._cluster.loop.now
 
@@ -77,8 +90,8 @@ class NoticeChecker:
         cluster = self._cluster
         seconds = (detection_timeouts + SLACK_TIMEOUTS) * cluster.config.failure_timeout
         seconds += SLACK_ROUND_TRIPS * self._get_leader_delay()
-        safe_time = cluster.loop.now + seconds + TRANSFER_FACTOR * self.compute_transfer_seconds()
-        self.safe_time = max(safe_time, self.safe_time if self.safe_time < math.inf else 0.0)
+        self._fault = now, transfer_seconds = cluster.loop.now, self.compute_transfer_seconds()
+        self._safe_time = max(self._safe_time, now + seconds + TRANSFER_FACTOR * transfer_seconds)
 
     def compute_transfer_seconds(self) -> float:
         """Return the time in which the remaining links can read and store the needed objects."""
@@ -86,7 +99,7 @@ class NoticeChecker:
         objects = [
             s for s in list_resume_objects(self._record) if count_spare_fragments([s], absent) < 0
         ]
-        hosts = [host for host in cluster.hosts if host.disk.state.node_id not in absent]
+        hosts = [h for h in cluster.hosts if not (h.disk.state.node_id in absent or h.disk.is_full)]
         parity_count = self._record.membership.parity_count
         expansion = len(hosts) / max(1, len(hosts) - parity_count)
         sizes = [get_transfer_bytes(stored.key, stored.size) for stored in objects]
@@ -101,8 +114,17 @@ class NoticeChecker:
         if previous and record.version <= previous.version:
             return
         self._record = record
+        is_archived = record.archive.is_final or not self._cluster.config.archive_destination
+        has_ended = record.outcome and is_archived
+        self._end_time = min(self._end_time, self._cluster.loop.now) if has_ended else math.inf
         if not (previous and self._notice_times):
             return
+        absent = self._list_known_absences(self._cluster.loop.now - self._get_leader_delay())
+        added = absent.intersection(record.membership.next_voters).difference(
+            previous.voters, previous.membership.next_voters
+        )
+        is_excused = len(set(record.membership.next_voters) - absent) < MINIMUM_VOTERS
+        require(not added or is_excused, "notice_commit", "a leaving machine has got a vote")
         for name, list_objects in (
             ("checkpoint", list_checkpoint_objects),
             ("output", lambda each: list(each.iterate_output_objects())),
@@ -125,26 +147,34 @@ class NoticeChecker:
         cluster, name = self._cluster, command.host.name
         was_resumable = self.is_resumable()
         self.observe_loss(command.host)
-        if not was_resumable or self.is_resumable():
+        if not (result and was_resumable) or self.is_resumable() or self.is_notice_late():
             return
-        if result and "the job had ended" in result.message:
-            return  # The receivers are exiting too.
-        if result:
-            idle_seconds = cluster.loop.now - cluster.links.progress_times.get("rewrite", 0.0)
-            is_idle = idle_seconds > cluster.config.failure_timeout
-            require(is_idle, "notice_exit", f"{name} exited while its data moved: {result.message}")
-            has_warned = f"keep /{name}" in result.message
-            require(has_warned, "notice_exit", f"{name} is needed, and said '{result.message}'")
-        is_short = command.deadline < self.safe_time or any(
-            other.deadline < min(self.safe_time, cluster.loop.now) for other in self.commands
-        )
-        require(is_short, "notice_deadline", f"{name} was needed after a sufficient notice")
+        if self.is_resumable(self._list_known_absences(cluster.loop.now).union(self._notice_times)):
+            return  # The cause is a loss that the leader has yet to notice.
+        idle_seconds = cluster.loop.now - cluster.links.progress_times.get("rewrite", 0.0)
+        is_idle = idle_seconds > cluster.config.failure_timeout
+        require(is_idle, "notice_exit", f"{name} exited while its data moved: {result.message}")
+        has_warned = f"keep /{name}" in result.message
+        require(has_warned, "notice_exit", f"{name} is needed, and said '{result.message}'")
+        is_short = any(c.deadline <= cluster.loop.now for c in self.commands)
+        require(is_short, "notice_deadline", f"{name} gave up: {result.message}")
+
+    def is_notice_late(self) -> bool:
+        """Whether the leader had proposed the job's end by then, so that the receivers exit too."""
+        if not self.commands:
+            return True
+        last = self.commands[-1]
+        delivery_time = last.start_time + DELIVERY_SECONDS + 2 * self._get_leader_delay()
+        return last.host.has_target and self._end_time < delivery_time
 
     def _get_leader_delay(self) -> float:
         return max(self._cluster.network.coordinator_delays.values(), default=0.0)
 
     def _list_known_absences(self, time: float) -> set[int]:
+        """A notice that was sent during a partition may arrive only after it."""
         notice_time = time - DELIVERY_SECONDS - self._get_leader_delay()
+        if self._partition_end > notice_time:
+            notice_time = min(notice_time, self._partition_start - DELIVERY_SECONDS)
         loss_time = notice_time - self._cluster.config.failure_timeout
         return {
             *(node for node, start_time in self._notice_times.items() if start_time < notice_time),
@@ -154,6 +184,8 @@ class NoticeChecker:
     def _poll(self) -> None:
         cluster = self._cluster
         cluster.loop.schedule(POLL_SECONDS, None, self._poll)
+        if not self.is_notice_late() and self.is_resumable():
+            self._check_deadline()
         leader = cluster.find_leader()
         if not (leader and self.list_leaving_nodes()):
             return
@@ -163,13 +195,24 @@ class NoticeChecker:
             if command.is_alive:
                 self._check_wait(command, status)
 
+    def _check_deadline(self) -> None:
+        now, is_safe = self._cluster.loop.now, self.is_resumable(self.list_leaving_nodes())
+        if is_safe and self._fault:
+            (fault_time, transfer_seconds), self._fault = self._fault, None
+            seconds, limit = now - fault_time, self._safe_time - fault_time
+            self._cluster.log_event(
+                "checker", "safe", seconds=seconds, transfer_seconds=transfer_seconds, limit=limit
+            )
+        message = "a notice that suffices for the transfer would have lost the job"
+        require(is_safe or now < self._safe_time, "notice_deadline", message)
+
     def _check_redundancy(self, status: JobStatus, record: ControlRecord) -> None:
         absent = self._list_known_absences(self._cluster.loop.now)
         for name, objects in (
             ("redundancy", record.iterate_objects()),
             ("newest_redundancy", list_resume_objects(record)),
         ):
-            shown, actual = getattr(status, name, None), count_spare_fragments(objects, absent)
+            shown, actual = getattr(status, name), count_spare_fragments(objects, absent)
             is_true = shown is None or shown <= max(-1, actual)
             require(is_true, "notice_status", f"{name} is {actual}, and the status shows {shown}")
 
@@ -178,6 +221,7 @@ class NoticeChecker:
         start_time = max(command.start_time, *cluster.links.progress_times.values(), 0.0)
         timeout = IDLE_TIMEOUTS * cluster.config.failure_timeout
         timeout += SLACK_ROUND_TRIPS * self._get_leader_delay()
+        timeout += HELD_STEP_COUNT * 1.5 * cluster.settings.step_seconds
         require(
             cluster.loop.now - start_time < timeout or status.message or status.drain_error,
             "notice_wait",

@@ -30,6 +30,7 @@ from tests.simulation.adoption_bugs import ADOPTION_BUGS
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
 from tests.simulation.job import UNIT_BYTES, PrefetchingLoader, split_units
+from tests.simulation.notice_bugs import NOTICE_BUGS
 from tests.simulation.transfer_model import Transfers
 
 
@@ -435,4 +436,5 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "unprotected_staged_files": plant_unprotected_staged_files,
     "hidden_stopped_agent": plant_hidden_stopped_agent,
     **ADOPTION_BUGS,
+    **NOTICE_BUGS,
 }

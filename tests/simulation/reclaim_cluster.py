@@ -1,10 +1,12 @@
 """A fleet with real bandwidth and timeouts, of which some machines are reclaimed after a notice."""
 
 import random
+from dataclasses import replace
 
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import Command, JobStatus
 from stepmark.quorum.record import ControlRecord
+from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import Settings
 from tests.simulation.event_loop import Host
 from tests.simulation.links import PART_BYTES
@@ -15,11 +17,13 @@ from tests.simulation.signalled_command import SignalledCommand, fetch_relayed_s
 from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
 from tests.simulation.violations import require
 
-PHASES = ("steps", "upload", "setup", "recovery", "resize", "wait", "serving")
+PHASES = ("steps", "upload", "setup", "recovery", "resize", "wait", "end", "serving")
+FAULT_KINDS = ("crash_agent", "crash_leader", "lose_other_host", "fill_disk", "cut_off_host")
 MACHINE_ROLES = ("storage", "agent")
-UNLIMITED_NOTICE_SECONDS = 3000.0
+UNLIMITED_NOTICE_SECONDS = 1200.0
 """Every command exits by itself within this time."""
-TIMEOUT_SECONDS = 1500.0
+TIMEOUT_SECONDS = 900.0
+SHORT_STEP_COUNT = 15
 
 
 class LargeJobConfig(JobConfig, frozen=True):
@@ -58,7 +62,7 @@ class ReclaimCluster(MovingCluster):
             fetch_relayed_status(self, host)
 
     def commit_checkpoint(self) -> None:
-        step = self.get_committed_step() + 1
+        step = min(self.get_committed_step() + 1, self.settings.step_count)
         self.send_command(Command("checkpoint", step))
         self.run_until(lambda: self.get_committed_step() >= step, TIMEOUT_SECONDS)
 
@@ -71,6 +75,16 @@ class ReclaimCluster(MovingCluster):
         self.notices.observe_loss(host)
         self.destroy_host(host)
         self.notices.observe_fault()
+
+    def restart_job(self, **options: object) -> None:
+        self.run_for(1.0)
+        self.shut_down()
+        self.relaunch_job(**options)
+
+    def serve_job(self, **options: object) -> None:
+        for host in self.hosts:
+            host.has_target = False
+        self.restart_job(**options)
 
     def wait_for_commands(self) -> None:
         """Return early if the job is lost."""
@@ -103,14 +117,13 @@ class RandomReclaim(ReclaimCluster):
             "checkpoint_seconds": rng.choice((30.0, 600.0)),
             "snapshot_seconds": rng.choice((None, 5.0)),
             "upload_bytes_per_second": rng.choice((None, None, None, PART_BYTES / 40)),
+            "archive_destination": ARCHIVE_URL if rng.random() < 0.2 else None,
         }
-        has_setup = self.phase in ("setup", "resize") or rng.random() < 0.2
         settings = create_settings(
             count,
             workers,
             rng.choice((0.5, 2.0, 5.0, 10.0)),
-            step_count=30 if self.phase == "serving" else 3000,
-            setup_seconds=rng.choice((20.0, 90.0)) if has_setup else 0.0,
+            step_count=SHORT_STEP_COUNT if self.phase in ("end", "serving") else 3000,
             has_common_content=rng.random() < 0.2,
             options=options,
             config_type=JobConfig if seed % 10 == 0 else LargeJobConfig,
@@ -131,6 +144,10 @@ class RandomReclaim(ReclaimCluster):
         self.run_for(rng.uniform(1, 8))
         for host in rng.sample(self.hosts, rng.choice((0, 0, 1, 2))):
             self.links.rates[host] = self.links.bytes_per_second / rng.choice((2, 4))
+        if self.phase in ("setup", "resize") or rng.random() < 0.2:
+            self.settings = replace(self.settings, setup_seconds=rng.choice((20.0, 90.0)))
+        if self.settings.step_count > SHORT_STEP_COUNT and rng.random() < 0.15:
+            self.settings = replace(self.settings, step_seconds=15.0)
         self._enter_phase()
         self.log_event("faults", "phase", phase=self.phase)
         if (leader := self.find_leader()) and rng.random() < 0.3:
@@ -156,31 +173,38 @@ class RandomReclaim(ReclaimCluster):
             self.run_for(rng.uniform(0, 15 if self.phase == "setup" else 1 + 2 * part_seconds))
         elif self.phase == "resize":
             self.send_command(Command("stop"))
-            self.run_until(lambda: self.checker.newest.outcome, TIMEOUT_SECONDS)
+            self.run_until(self._has_ended, TIMEOUT_SECONDS)
             counts = set(range(1, len(self.hosts))) - {settings.workers}
             self.checker.permitted_counts = {count := rng.choice(sorted(counts))}
-            self._restart_job(workers=count, allowed_changes=("workers",))
+            self.restart_job(workers=count, allowed_changes=("workers",))
             self.run_for(rng.uniform(8, settings.setup_seconds + 3 * part_seconds))
+        elif self.phase == "wait" and rng.random() < 0.5:
+            for host in self.hosts:
+                host.runs_workers = False
+            self.restart_job()
+            self.run_for(rng.uniform(8, 20))
         elif self.phase == "wait":
             self.lose_host(rng.choice(self.hosts))
             self.run_for(rng.uniform(6, 30))
+        elif self.phase == "end":
+            step = rng.randint(settings.step_count - 3, settings.step_count)
+            while not any(status.step >= step for status in self.list_statuses()):
+                self.run_for(1.0)
+            self.run_for(rng.uniform(0, 2 * part_seconds))
         elif self.phase == "serving":
-            self.run_until(lambda: self.checker.newest.outcome, TIMEOUT_SECONDS)
-            for host in self.hosts:
-                host.has_target = False
-            self._restart_job()
+            self.run_until(self._has_ended, TIMEOUT_SECONDS)
+            self.serve_job()
             self.run_for(15.0)
 
     def _inject_faults(self) -> None:
-        """At least three machines remain."""
+        """At least two machines remain."""
         rng = self._choices
-        hosts = rng.sample(self.hosts, rng.randint(1, len(self.hosts) - 3))
+        hosts = rng.sample(self.hosts, rng.randint(1, len(self.hosts) - 2))
         seconds = rng.choice((30.0, 120.0, 120.0, UNLIMITED_NOTICE_SECONDS))
         spread_seconds = rng.choice((0.0, 0.0, 0.3, 3.0, 15.0))
         faults = [(rng.uniform(0, spread_seconds), self._send_notice, (h, seconds)) for h in hosts]
         for _ in range(rng.choice((0, 0, 1, 2))):
-            fault = rng.choice((self._crash_agent, self._crash_leader, self._lose_other_host))
-            faults.append((rng.uniform(0, 15), fault, (hosts,)))
+            faults.append((rng.uniform(0, 15), getattr(self, rng.choice(FAULT_KINDS)), (hosts,)))
         start_time = self.loop.now
         for delay, fault, arguments in sorted(faults, key=lambda entry: entry[0]):
             self.run_for(start_time + delay - self.loop.now)
@@ -189,13 +213,13 @@ class RandomReclaim(ReclaimCluster):
 
     def _send_notice(self, host: Host, seconds: float) -> None:
         """The commands of a job that has stopped have exited."""
-        if not (host.has_target and self.checker.newest.outcome):
+        if not (host.has_target and self._has_ended()):
             self.signal_host(host, seconds)
 
-    def _crash_agent(self, _signalled: list[Host]) -> None:
+    def crash_agent(self, _signalled: list[Host]) -> None:
         self._crash_process(self._choices.choice(self.list_nodes("agent")))
 
-    def _crash_leader(self, _signalled: list[Host]) -> None:
+    def crash_leader(self, _signalled: list[Host]) -> None:
         if leader := self.find_leader():
             self._crash_process(leader)
 
@@ -205,7 +229,7 @@ class RandomReclaim(ReclaimCluster):
         self.loop.schedule(0.5, None, self.start, node.host)
         self.notices.observe_fault()
 
-    def _lose_other_host(self, signalled: list[Host]) -> None:
+    def lose_other_host(self, signalled: list[Host]) -> None:
         """The job would survive this loss if no machine had been signalled."""
         others = [host for host in self.hosts if host not in signalled]
         host = self._choices.choice(others)
@@ -217,35 +241,59 @@ class RandomReclaim(ReclaimCluster):
         ):
             self.lose_host(host)
 
-    def _restart_job(self, **options: object) -> None:
-        self.run_for(1.0)
-        self.shut_down()
-        self.relaunch_job(**options)
+    def fill_disk(self, signalled: list[Host]) -> None:
+        others = [host for host in self.hosts if host not in signalled and not host.disk.is_full]
+        if len(others) > self.checker.newest.membership.parity_count + 2:
+            (host := self._choices.choice(others)).disk.is_full = True
+            self.log_event("faults", "disk_full", host=host.name)
+            self.notices.observe_fault()
+
+    def cut_off_host(self, _signalled: list[Host]) -> None:
+        """It returns before a signalled command gives up."""
+        host, seconds = self._choices.choice(self.hosts), self._choices.uniform(1, 8)
+        self.log_event("faults", "partition", host=host.name, seconds=seconds)
+        pairs = self.partition_network([host])
+        self.loop.schedule(seconds, None, self.network.partitions.remove, pairs)
+        self.notices.observe_partition(seconds)
+
+    def _has_ended(self) -> bool:
+        record = self.checker.newest
+        return bool(
+            record.outcome and (record.archive.is_final or not self.config.archive_destination)
+        )
 
     def _resume_job(self) -> None:
-        """Replace the machines. A served job must restart, and any other must commit again."""
+        """A finished job must be served after a restart. Any other must commit again."""
         self.network.coordinator_delays.clear()
+        for host in self.hosts:
+            host.disk.is_full = False
         self.log_event("operator", "resume")
         messages = [event["message"] for event in self.list_events("reclaimed")]
-        has_lost_votes = self.list_events("host_destroyed") or any(
-            message is None or "keep /" in message for message in messages
-        )
-        if self.phase != "serving":
-            missing_count = max(self.settings.storage_nodes, self.config.workers) - len(self.hosts)
-            self.add_hosts([MACHINE_ROLES] * missing_count)
+        has_lost_votes = any(message is None or "keep /" in message for message in messages)
+        has_lost_votes |= bool(self.list_events("host_destroyed")) or self.notices.is_notice_late()
         step, end_time = self.get_committed_step(), self.loop.now + TIMEOUT_SECONDS
-        needs_restart = self.phase == "serving"
-        while needs_restart or not self._has_resumed(step):
-            statuses = [(status.state, status.message) for status in self.list_statuses()]
-            require(self.loop.now < end_time, "liveness", f"no resume: {statuses}")
-            has_ended = self.phase != "serving" and any(s == "stopped" for s, _ in statuses)
-            if needs_restart or has_ended:
-                needs_restart = False
-                self._restart_job(accept_bare_majority=bool(has_lost_votes))
+        if not self.checker.newest.finished:
+            count = max(self.settings.storage_nodes, self.config.workers)
+            missing_count = count - sum(host.runs_workers for host in self.hosts)
+            self.add_hosts([MACHINE_ROLES] * missing_count)
+        is_served = False
+        while not self._has_resumed(step, is_served):
+            statuses = {(status.state, status.message) for status in self.list_statuses()}
+            require(self.loop.now < end_time, "liveness", f"no resume: {sorted(statuses)}")
+            if self.checker.newest.finished and not is_served:
+                is_served = True
+                self.serve_job(accept_bare_majority=has_lost_votes)
+            elif (
+                self._has_ended()
+                and self.launch_id in self.checker.newest.outcome.launch_ids
+                and not is_served
+            ):
+                self.restart_job(accept_bare_majority=has_lost_votes)
             self.send_command(Command("checkpoint", step + 1))
             self.run_for(2.0)
 
-    def _has_resumed(self, step: int) -> bool:
-        if self.phase == "serving":
-            return any(s.state == "finished" and s.has_quorum for s in self.list_statuses())
-        return self.get_committed_step() > step
+    def _has_resumed(self, step: int, is_served: bool) -> bool:
+        if self.checker.newest.finished:
+            statuses = self.list_statuses()
+            return is_served and any(s.state == "finished" and s.has_quorum for s in statuses)
+        return self.get_committed_step() > step and not self.checker.newest.outcome

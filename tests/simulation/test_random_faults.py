@@ -17,6 +17,7 @@ from tests.simulation import test_launch_scenarios as launches
 from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_manifest_scenarios as manifests
 from tests.simulation import test_overlap_scenarios as overlap
+from tests.simulation import test_reclaim_scenarios as reclaims
 from tests.simulation import test_relay_scenarios as relays
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation import test_sharing_scenarios as sharing
@@ -48,6 +49,27 @@ from tests.simulation.sweep import run_seed
 
 SEEDS_PER_TEST = 60
 DETECTING_SCENARIOS = {
+    "ignored_relay_status": (
+        reclaims.test_commands_stay_while_a_slow_leader_moves_data,
+        "notice_exit",
+    ),
+    "early_release": (
+        reclaims.test_served_job_is_evacuated_before_the_commands_exit,
+        "notice_exit",
+    ),
+    "commit_on_signalled": (
+        reclaims.test_upload_does_not_commit_on_signalled_machines,
+        "notice_commit",
+    ),
+    "serial_evacuation": (
+        reclaims.test_evacuation_does_not_wait_for_the_setup,
+        "notice_deadline",
+    ),
+    "endless_drain": (reclaims.test_evacuation_does_not_wait_for_the_setup, "notice_wait"),
+    "clamped_redundancy": (
+        reclaims.test_commands_stay_while_a_slow_leader_moves_data,
+        "notice_status",
+    ),
     "unverified_adoption": (
         lambda: adoptions.test_corrupt_fragment_is_found_and_replaced(2),
         "durable",

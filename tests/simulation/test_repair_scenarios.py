@@ -1,11 +1,9 @@
 """Repairs go on in every phase of a job, and restore first what a resume needs."""
 
 import pytest
-from msgspec.structs import replace
 
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.protocol.control import Command
-from stepmark.protocol.packing import format_repair_agent_name
 from tests.simulation.agent_node import AgentNode
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.notice_faults import create_notice, send_notice
@@ -22,14 +20,6 @@ from tests.simulation.scenario_steps import (
 )
 
 SILENCE_SECONDS = (1 + ABSENCE_TIMEOUTS) * FAILURE_TIMEOUT
-
-
-class RepairNode(AgentNode):
-    """The agent of a machine with --agents 0."""
-
-    def publish(self, report):
-        name = format_repair_agent_name(self.host.name)
-        super().publish(replace(report, info=replace(report.info, name=name)))
 
 
 def is_intact(cluster, objects):
@@ -54,7 +44,8 @@ def test_storage_machines_repair_and_evacuate_while_no_worker_machine_is_up():
     for host in cluster.list_hosts("agent"):
         cluster.destroy_host(host)
     for host in others:
-        host.processes["agent"] = RepairNode(cluster, host)
+        host.runs_workers = False
+        host.processes["agent"] = AgentNode(cluster, host)
     cluster.destroy_host(lost)
     cluster.run_until(lambda: has_full_redundancy(cluster), LONG_WAIT_SECONDS)
     send_notice(cluster, signalled)

@@ -312,6 +312,7 @@ class Transfers:
         if self._cluster.links:
             nodes = [self._connect_holder(self._holders[node_id]) for node_id in stored.holders]
             size = get_transfer_bytes(stored.key, stored.size) / stored.data_count
+            size /= self._cluster.config.workers if task == "reshard" else 1  # It reads a range.
             flows = [(node.host, self._agent.host, size) for node in nodes if node]
             if len(flows) >= stored.data_count:
                 yield from self._move_bytes(task, flows[: stored.data_count])

@@ -1,0 +1,122 @@
+"""Notices and losses on links of limited bandwidth, with the product's failure timeout."""
+
+from dataclasses import replace
+
+import pytest
+
+from stepmark.protocol.config import ABSENCE_TIMEOUTS
+from stepmark.protocol.control import Command
+from tests.simulation.notice_checker import count_spare_fragments, list_resume_objects
+from tests.simulation.packing_model import PackingModel
+from tests.simulation.random_faults import RECLAIM_SEEDS
+from tests.simulation.reclaim_cluster import (
+    MACHINE_ROLES,
+    PHASES,
+    TIMEOUT_SECONDS,
+    LargeJobConfig,
+    ReclaimCluster,
+    create_settings,
+)
+from tests.simulation.scenario_steps import find_agent
+from tests.simulation.sweep import run_seed
+
+PART_SECONDS = 10.0
+
+
+def start_fleet(machine_count, workers, seed=0, **fields):
+    """Return a cluster with two checkpoints."""
+    fields = {"config_type": LargeJobConfig, **fields}
+    cluster = ReclaimCluster(create_settings(machine_count, workers, PART_SECONDS, **fields), seed)
+    cluster.run_until(lambda: cluster.list_events("running"))
+    cluster.commit_checkpoint()
+    cluster.commit_checkpoint()
+    return cluster
+
+
+def measure_repair(cluster, hosts):
+    """Return the seconds until the output, and all that a resume needs, are fully redundant."""
+    start_time, times = cluster.loop.now, []
+    for host in hosts:
+        cluster.lose_host(host)
+    lost = cluster.notices.list_leaving_nodes()
+    for list_objects in (lambda record: record.iterate_output_objects(), list_resume_objects):
+        while True:
+            record = cluster.checker.newest
+            if count_spare_fragments(list_objects(record), lost) >= record.membership.parity_count:
+                break
+            assert cluster.loop.now < start_time + TIMEOUT_SECONDS
+            cluster.run_for(0.5)
+        times.append(cluster.loop.now - start_time)
+    return times
+
+
+def reclaim_hosts(cluster, hosts):
+    for host in hosts:
+        cluster.signal_host(host)
+    cluster.wait_for_commands()
+    assert cluster.notices.is_resumable()
+    return [event["message"] for event in cluster.list_events("reclaimed")]
+
+
+def test_commands_stay_while_a_slow_leader_moves_data():
+    cluster = start_fleet(8, 2)
+    cluster.network.coordinator_delays[cluster.find_leader().host] = 1.2
+    assert all(
+        message.endswith("is drained") for message in reclaim_hosts(cluster, cluster.hosts[5:])
+    )
+
+
+def test_served_job_is_evacuated_before_the_commands_exit():
+    cluster = start_fleet(8, 4, step_count=12)
+    cluster.run_until(lambda: cluster.checker.newest.outcome, TIMEOUT_SECONDS)
+    cluster.serve_job()
+    cluster.run_for(15.0)
+    assert reclaim_hosts(cluster, cluster.hosts[3:]) == [""] * 5
+
+
+def test_upload_does_not_commit_on_signalled_machines():
+    """The committed checkpoint is on five other machines."""
+    cluster = start_fleet(5, 2)
+    hosts = cluster.add_hosts([MACHINE_ROLES] * 3)
+    cluster.run_for(5.0)
+    cluster.send_command(Command("checkpoint", cluster.get_committed_step() + 1))
+    cluster.run_until(lambda: find_agent(cluster, 0).machine.upload_fraction < 0.5)
+    cluster.run_until(lambda: find_agent(cluster, 0).machine.upload_fraction > 0.6)
+    reclaim_hosts(cluster, hosts)
+
+
+def test_evacuation_does_not_wait_for_the_setup():
+    cluster = start_fleet(8, 5)
+    cluster.settings = replace(cluster.settings, setup_seconds=300.0)
+    find_agent(cluster, 0).kill_worker()
+    cluster.run_for(5.0)
+    reclaim_hosts(cluster, cluster.hosts[5:])
+    assert len(cluster.list_events("running")) == 1
+
+
+@pytest.mark.parametrize("setup_seconds", [0.0, 90.0])
+@pytest.mark.parametrize("spare_count", [0, 1, 6])
+def test_newest_state_is_redundant_two_uploads_after_a_loss(spare_count, setup_seconds):
+    """Without a spare, two ranks share one link, so their upload takes twice as long."""
+    cluster = start_fleet(12, 12 - spare_count, segment_bytes=8)
+    cluster.settings = replace(cluster.settings, setup_seconds=setup_seconds)
+    PackingModel(cluster)
+    cluster.run_for(3.0)
+    upload_seconds = cluster.list_events("commit")[-1]["commit_latency_seconds"]
+    upload_seconds *= 1 if spare_count else 2
+    silence_seconds = (1 + ABSENCE_TIMEOUTS) * cluster.config.failure_timeout
+    hosts = (find_agent(cluster, rank).host for rank in range(2))
+    host = next(host for host in hosts if host is not cluster.find_leader().host)
+    output_seconds, newest_seconds = measure_repair(cluster, [host])
+    assert output_seconds < silence_seconds + 3
+    assert newest_seconds < silence_seconds + 2 * upload_seconds
+
+
+@pytest.mark.parametrize("phase", PHASES)
+def test_job_keeps_the_promises_of_notices_under_random_faults(phase):
+    seeds = [
+        seed for seed in RECLAIM_SEEDS[: 3 * len(PHASES)] if PHASES[seed % len(PHASES)] == phase
+    ]
+    results = [run_seed(seed) for seed in seeds]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    assert any(event.name == "safe" for result in results for event in result.events)
