@@ -165,9 +165,9 @@ class WorkerProcess:
         run_dir = self._setup.config.run_dir
         (directory := Path(run_dir, LOG_DIRECTORY_NAME)).mkdir(mode=0o700, exist_ok=True)
         file_name = f"{name.rpartition('/')[2]}.log"  # An agent's name may begin with its machine.
-        append_to_log(directory / file_name, data, MAX_FILE_BYTES)
+        has_rotated = append_to_log(directory / file_name, data, MAX_FILE_BYTES)
         if name.startswith("rank-"):
-            append_entry(run_dir, self._create_entry(data))
+            append_entry(run_dir, self._create_entry(data), has_rotated)
 
     def _write_lines(self, data: bytes) -> None:
         """No error may end the copy, or the worker's next print would fail."""

@@ -2,7 +2,6 @@
 
 import datetime
 import sys
-from contextlib import closing
 from functools import lru_cache
 from typing import Annotated
 
@@ -12,12 +11,12 @@ from stepmark.cli.display import escape_controls
 from stepmark.cli.inspect import JsonFlag
 from stepmark.cli.options import open_job_or_archive, use_options
 from stepmark.errors import UsageError, redact_credentials
-from stepmark.parts.archive import open_archive
+from stepmark.export.claim import DestinationClaim
+from stepmark.parts.archive import Archive, choose_log_name, open_archive
+from stepmark.parts.external_directory import open_external_directory
 from stepmark.protocol.logs import LogEntry
 from stepmark.reader.job import Job
-from stepmark.reader.log_merge import SortedLogs
-from stepmark.reader.logs import archive_logs, collect_logs
-from stepmark.reader.retention import keep_readable
+from stepmark.reader.logs import archive_logs, iterate_logs
 
 
 @use_options(job=open_job_or_archive)
@@ -30,21 +29,33 @@ def show_logs(
     ] = None,
 ) -> None:
     """Print what the ranks have printed on any machine, with steps and times."""
-    archive = None if copy_to is None else open_archive(copy_to)
-    if archive and archive.read_newest_record().job_id != job.get_view().record.job_id:
-        raise UsageError(f"{copy_to} is the archive of another job; pass this job's archive")
-    with closing(SortedLogs()) as logs:
-        with keep_readable(job):
-            collect_logs(job, rank, logs)
-        if archive:
-            archive_logs(logs, archive.directory)
-            url = redact_credentials(archive.directory.url)
-            print(escape_controls(f"copied the logs to {url}"))
-        elif as_json:
+    if copy_to is not None:
+        _copy_logs(job, rank, open_archive(copy_to))
+        print(escape_controls(f"copied the logs to {redact_credentials(copy_to)}"))
+        return
+    for logs in iterate_logs(job, rank):
+        if as_json:
             sys.stdout.buffer.writelines(logs.iterate_json_lines())
         else:
             for batch in logs.iterate_batches():
                 sys.stdout.write(escape_controls("".join(map(_format_entry, batch))))
+
+
+def _copy_logs(job: Job, rank: int | None, archive: Archive) -> None:
+    def choose_own_name() -> str:
+        names = archive.directory.list_sizes()
+        if archive.read_newest_record().job_id != job.get_view().record.job_id:
+            url = archive.directory.url
+            raise UsageError(f"{url} is the archive of another job; pass this job's archive")
+        return choose_log_name(names)
+
+    choose_own_name()
+    for logs in iterate_logs(job, rank):
+        with DestinationClaim(archive.directory) as claim:
+            writer = open_external_directory(
+                archive.directory.url, partial_suffix=claim.partial_suffix
+            )
+            archive_logs(logs, writer, choose_own_name())
 
 
 def _format_entry(entry: LogEntry) -> str:

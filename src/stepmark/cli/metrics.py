@@ -14,6 +14,7 @@ from stepmark.monitoring import metric_files
 from stepmark.parts.external_directory import check_local_destination
 from stepmark.protocol.config import EVENT_LOG_NAME
 from stepmark.protocol.control import JobStatus
+from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job
 from stepmark.reader.metrics import iterate_job_metrics
 from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, iterate_commits
@@ -93,6 +94,13 @@ def _open_writer(
     return metric_files.JsonLinesWriter(stream)
 
 
+def _get_known_status(job: Job) -> JobStatus:
+    """A standby knows only the state. A wait for a leader could outlast the scrape's timeout."""
+    status = job.get_status()
+    is_known = status.is_leader or job.local_dir or isinstance(job, ArchiveJob)
+    return status if is_known else JobStatus(state=status.state)
+
+
 def _serve_prometheus(job: Job, run_dir: Path | None, port: int | None, bind: str) -> None:
     from prometheus_client import generate_latest, start_http_server
 
@@ -100,12 +108,12 @@ def _serve_prometheus(job: Job, run_dir: Path | None, port: int | None, bind: st
 
     def get_status() -> JobStatus:
         if run_dir is None:
-            return job.get_status()
+            return _get_known_status(job)
         with closing(Job.open_directory(run_dir)) as current:  # Each launch has new ports.
-            return current.get_status()
+            return _get_known_status(current)
 
     if port is None:
-        status = job.get_status()
+        status = _get_known_status(job)
         sys.stdout.buffer.write(generate_latest(create_registry(lambda: status)))
         return
     try:

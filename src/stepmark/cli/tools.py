@@ -4,8 +4,8 @@ import os
 import signal
 import sys
 import threading
-from collections.abc import Callable
-from contextlib import ExitStack, closing
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
 from enum import StrEnum
 from importlib.util import find_spec
 from pathlib import Path
@@ -94,7 +94,7 @@ def export_checkpoint(
         raise UsageError("--weights writes safetensors; omit it or --format dcp")
     if file_format is ExportFormat.DCP and find_spec("torch") is None:
         raise UsageError("--format dcp needs PyTorch; install stepmark[torch]")
-    with keep_readable(job):
+    with keep_readable(job), _clean_up_at_sigterm():
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.diagnostics.lost_variables)
         if file_format is ExportFormat.DCP:
@@ -125,15 +125,22 @@ def archive_checkpoint(
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     _check_overwrite(overwrite, accept_lost_output)
-    with keep_readable(job), ExitStack() as stack:
-        handler = signal.signal(signal.SIGTERM, _exit_after_cleanup)
-        stack.callback(signal.signal, signal.SIGTERM, handler)
+    with keep_readable(job), _clean_up_at_sigterm():
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.diagnostics.lost_variables)
         archive_writer.archive_checkpoint(reader, destination, overwrite)
     if reader.checkpoint.named_code:
         print(format_named_code(reader.checkpoint.named_code), file=sys.stderr)
     _print_copy(f"archived step {reader.checkpoint.step}", destination)
+
+
+@contextmanager
+def _clean_up_at_sigterm() -> Iterator[None]:
+    handler = signal.signal(signal.SIGTERM, _exit_after_cleanup)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGTERM, handler)
 
 
 def _exit_after_cleanup(signal_number: int, _frame: object) -> None:

@@ -1,12 +1,14 @@
 """Writes a checkpoint and its output in the archive format of parts/archive.py.
 
-Concurrent commands need no lock, given that a listing shows every completed write:
+A command holds the destination's claim. One whose claim has expired may still be running, so:
 - With overwrite, the names of a command's objects end with a random suffix, so only its own record
   names them. Without it, the destination was empty, and the command deletes no object.
 - A command writes a marker file, and then its record, unless the record has changed since its
   start. It then deletes the marker.
 - A command deletes older objects only if, after it has written its record, their command has no
   marker and the record is still its own. That other command can then never write its record.
+- Before it copies, a command deletes the objects that no record names and whose command has no
+  marker. That command checks its claim after it has written its marker, and has lost it.
 """
 
 import re
@@ -19,13 +21,16 @@ from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
-from stepmark.export.destination import open_destination
+from stepmark.export.claim import DestinationClaim
+from stepmark.export.destination import claim_destination, open_destination
+from stepmark.export.earlier_arguments import replace_argument_text
 from stepmark.parts.archive import (
     OBJECT_DIRECTORY,
     RECORD_NAME,
     Archive,
     get_file_name,
     get_object_name,
+    list_log_names,
     parse_copy_id,
 )
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView, combine_digests
@@ -54,23 +59,32 @@ _MARKER_NAME = "publishing"
 
 def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> ControlRecord:
     """An earlier archive at url stays usable until the new record replaces its record."""
-    command_id = secrets.randbits(62)
+    with reader.hold_lease():
+        _check_job_files(directory := open_destination(url, overwrite))
+        with claim_destination(directory, overwrite) as claim:
+            return _write_archive(reader, directory, claim, overwrite)
+
+
+def _write_archive(
+    reader: CheckpointReader, directory: ExternalDirectory, claim: DestinationClaim, overwrite: bool
+) -> ControlRecord:
+    url, command_id = directory.url, secrets.randbits(62)
     suffix = f".0-0-0-0-{command_id}" if overwrite else ""
     marker = f"{OBJECT_DIRECTORY}/{_MARKER_NAME}{suffix}_{command_id}"
     with ExitStack() as cleanup:
-        with reader.hold_lease():
-            directory = open_destination(url, overwrite)
-            _check_job_files(directory)
-            earlier_record = _read_encoded_record(directory)
-            initial_sizes = directory.list_sizes(OBJECT_DIRECTORY) if overwrite else {}
-            cleanup.callback(_delete_own_files, url, command_id)
-            archiver = _RankArchiver(reader, directory, suffix)
-            parts = reader.map_ranks(archiver.copy_part, reader.list_ranks())
-            output_ranks = range(len(reader.checkpoint.output_sizes))
-            outputs = reader.map_ranks(archiver.copy_output, output_ranks)
-        archive, record = Archive(directory), _create_record(reader, parts, outputs, suffix)
+        initial_sizes = directory.list_sizes(OBJECT_DIRECTORY) if overwrite else {}
+        archive, earlier_record = Archive(directory), _read_encoded_record(directory)
         obsolete = _list_obsolete_files(archive, earlier_record, initial_sizes)
+        if obsolete:
+            _delete_abandoned_files(directory, earlier_record, obsolete, initial_sizes)
+        cleanup.callback(_delete_own_files, url, command_id)
+        archiver = _RankArchiver(reader, directory, suffix)
+        parts = reader.map_ranks(archiver.copy_part, reader.list_ranks())
+        output_ranks = range(len(reader.checkpoint.output_sizes))
+        outputs = reader.map_ranks(archiver.copy_output, output_ranks)
+        record = _create_record(reader, parts, outputs, suffix)
         directory.write(marker, b"\n")
+        claim.check_exclusive()
         sizes = directory.list_sizes(OBJECT_DIRECTORY)
         _check_job_files(directory)
         if _read_encoded_record(directory) != earlier_record:
@@ -90,7 +104,43 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
         if _MARKER_NAME + other_suffix not in marker_stems:
             directory.delete(f"{OBJECT_DIRECTORY}/{name}")
     _check_published(archive, record)
+    _delete_other_logs(directory, earlier_record, reader.record)
     return record
+
+
+def _delete_abandoned_files(
+    directory: ExternalDirectory,
+    earlier_record: bytes,
+    obsolete: dict[str, str],
+    sizes: dict[str, int],
+) -> None:
+    """Make room. sizes must have been listed after the claim, and before earlier_record."""
+    earlier = _decode_record(earlier_record)
+    if earlier_record and earlier is None:
+        return
+    named = set(map(get_file_name, earlier.iterate_objects())) if earlier else set()
+    marker_stems = {name.rpartition("_")[0] for name in sizes}
+    _check_job_files(directory)
+    for name, suffix in obsolete.items():
+        if name not in named and _MARKER_NAME + suffix not in marker_stems:
+            directory.delete(f"{OBJECT_DIRECTORY}/{name}")
+
+
+def _delete_other_logs(
+    directory: ExternalDirectory, earlier_record: bytes, source: ControlRecord
+) -> None:
+    """Those of the job that source was created from are part of its history."""
+    earlier, origin = _decode_record(earlier_record), source.archive.origin
+    if earlier and earlier.job_id not in (source.job_id, origin and origin[0]):
+        for name in list_log_names(directory.list_sizes()):
+            directory.delete(name)
+
+
+def _decode_record(encoded: bytes) -> ControlRecord | None:
+    try:
+        return decode_envelope(encoded, ControlRecord)
+    except CorruptionError:
+        return None
 
 
 def _create_record(
@@ -154,10 +204,8 @@ def _list_obsolete_files(
 
     A file without a suffix counts if earlier_record names it, or if its name is its digest.
     """
-    earlier_names: set[str] = set()
-    with suppress(CorruptionError):
-        earlier = decode_envelope(earlier_record, ControlRecord)
-        earlier_names.update(map(get_file_name, earlier.iterate_objects()))
+    earlier = _decode_record(earlier_record)
+    earlier_names = set(map(get_file_name, earlier.iterate_objects())) if earlier else set()
     obsolete = {}
     for name, size in sizes.items():
         if not (match := _OBJECT_PATTERN.fullmatch(name.removesuffix(PARTIAL_SUFFIX))):
@@ -196,6 +244,10 @@ class _RankArchiver:
         part, buffer = checkpoint.parts[rank], self._reader.read_part(rank)
         for share, extents in locate_shares(part, checkpoint.get_shared_contents(rank)):
             self._write_once(_flatten_share(share, self._suffix).base, extents.create_view(buffer))
+        if (converted := replace_argument_text(buffer)) is not buffer:
+            digest = combine_digests(BlockView(converted).compute_block_digests())
+            _check_unchanged(buffer, part.digest)
+            part, buffer = replace(part, size=len(converted), digest=digest, shared=()), converted
         remainder = find_remainder(part.size, part.shared).create_view(buffer)
         base = self._store_object(remainder, 0, rank, "part")
         if base.digest != part.digest:  # The remainder's digest is only as good as the buffer.

@@ -20,8 +20,8 @@ from torch.distributed.checkpoint.metadata import (
 
 from stepmark.errors import UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
-from stepmark.export.destination import open_destination
-from stepmark.export.earlier_files import DCP_METADATA_NAME, list_earlier_files
+from stepmark.export.destination import open_destination, start_export
+from stepmark.export.earlier_files import DCP_METADATA_NAME
 from stepmark.export.parameter_names import read_named_state
 from stepmark.parts.layout import split_part
 from stepmark.reader.shards import ShardCollector, check_complete, replace_shards
@@ -32,19 +32,15 @@ def export_dcp(reader: CheckpointReader, url: str, rank: int, overwrite: bool) -
     """Export the state of `rank` with the other ranks' shards. It holds one rank at a time."""
     writer = _DcpWriter(*reader.list_ranks(rank))
     names = [DCP_METADATA_NAME]
-    with reader.hold_lease():
-        directory = open_destination(url, overwrite)
-        earlier_names = list_earlier_files(directory)
+    with reader.hold_lease(), start_export(open_destination(url, overwrite), overwrite) as export:
         for source_rank in writer.iterate_ranks():
             state = read_named_state(split_part(reader.read_part(source_rank))[0])
             name, content = writer.encode_rank(source_rank, state)
             del state
-            directory.write(name, content)
+            export.write_file(name, content)
             names.append(name)
-    directory.write(DCP_METADATA_NAME, pickle.dumps(writer.metadata))
-    for name in earlier_names:
-        if name not in names:
-            directory.delete(name)
+        export.publish_file(DCP_METADATA_NAME, pickle.dumps(writer.metadata))
+        export.delete_files(name for name in export.earlier_names if name not in names)
 
 
 class _DcpWriter:

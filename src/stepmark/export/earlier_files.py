@@ -14,7 +14,9 @@ WEIGHTS_NAME = "model.safetensors"
 FILE_LIST_KEY = "stepmark.files"
 """In the metadata of each safetensors file of a weights export: the names of all its files."""
 DCP_METADATA_NAME = ".metadata"
-_RANK_FILE_PATTERN = re.compile(r"rank-\d{5,}(\.safetensors|\.output|-[0-9a-f]{16}\.distcp)")
+_RANK_FILE_PATTERN = re.compile(
+    r"rank-\d{5,}(\.safetensors|\.output|-[0-9a-f]{16}\.distcp)(?P<claim>\.[0-9a-f]{16})*"
+)
 _MAX_HEADER_BYTES = 100_000_000
 """The limit of the safetensors format."""
 
@@ -51,6 +53,14 @@ def list_earlier_files(directory: ExternalDirectory) -> list[str]:
     # A safetensors file that does not list itself has been replaced by another program.
     others = {name for files in lists.values() for name in files if name not in tensor_files}
     return [*names, *sorted(filter(is_inside_destination, others - lists.keys())), *lists]
+
+
+def list_abandoned_files(directory: ExternalDirectory) -> list[str]:
+    """Return the files that a killed overwrite has staged, unless its manifest names them."""
+    sizes = directory.list_sizes()
+    manifest = _read_range(directory, MANIFEST_NAME, 0, sizes[MANIFEST_NAME])
+    matches = filter(None, map(_RANK_FILE_PATTERN.fullmatch, sizes))
+    return [m[0] for m in matches if m["claim"] and m[0].encode() not in manifest]
 
 
 def is_inside_destination(name: str) -> bool:

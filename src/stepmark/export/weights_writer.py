@@ -5,7 +5,7 @@ from typing import Any
 
 from stepmark.errors import UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
-from stepmark.export.destination import open_destination
+from stepmark.export.destination import open_destination, start_export
 from stepmark.export.earlier_files import FILE_LIST_KEY, WEIGHTS_NAME, list_earlier_files
 from stepmark.export.pretrained_files import read_pretrained_files
 from stepmark.parts.layout import split_part
@@ -62,18 +62,16 @@ def export_weights(
     metadata = {"format": "pt", FILE_LIST_KEY: json.dumps([*contents, *tensor_files])}
     for name, tensors in tensor_files.items():
         contents[name] = encode_safetensors(tensors, metadata)
-    earlier_names = list_earlier_files(directory)
-    other_names = directory.list_sizes().keys() - {*earlier_names, *contents}
+    other_names = directory.list_sizes().keys() - {*list_earlier_files(directory), *contents}
     if pretrained.CONFIG_NAME in contents and pretrained.ADAPTER_CONFIG_NAME in other_names:
         raise UsageError(
             f"{url} has {pretrained.ADAPTER_CONFIG_NAME}, whose adapter from_pretrained would add "
             "to the exported model; delete that file, or choose another destination"
         )
-    for name, content in contents.items():
-        directory.write(name, content)
-    for name in earlier_names:
-        if name not in contents:
-            directory.delete(name)
+    with start_export(directory, overwrite) as writer:
+        for name, content in contents.items():
+            writer.publish_file(name, content)
+        writer.delete_files(name for name in writer.earlier_names if name not in contents)
 
 
 def _find_modules(path: str, value: Any) -> dict[str, ModuleWeights]:

@@ -64,6 +64,10 @@ class _JobCollector(Collector):
 
 def _convert_status(status: JobStatus) -> Iterator[Metric]:
     """A value that is unknown has no sample."""
+    states = {state: state == status.state for state in get_args(JobState)}
+    yield _create_family("state", "1 for the job's state.", "state", states)
+    if not status.generation:
+        return
     for name, (field, description) in _STATUS_GAUGES.items():
         if (value := getattr(status, field)) is not None:
             yield _create_gauge(name, description, value)
@@ -77,8 +81,6 @@ def _convert_status(status: JobStatus) -> Iterator[Metric]:
     yield _create_family(
         "machine_quarantine_seconds", "Remaining quarantine.", "machine", status.quarantined
     )
-    states = {state: state == status.state for state in get_args(JobState)}
-    yield _create_family("state", "1 for the job's state.", "state", states)
     counts = Counter(node.role for node in status.nodes)
     nodes = {role: counts[role] for role in get_args(Role)}
     yield _create_family("live_nodes", "Live nodes by role.", "role", nodes)

@@ -6,7 +6,7 @@ archives itself adds the CopyId to each name, and readers use the record with th
 """
 
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import islice
 from typing import NamedTuple
@@ -29,6 +29,7 @@ _URL_CREDENTIALS = re.compile(r"://[^/@]*:[^@]*@|://.*\?")
 _NAME_PATTERN = re.compile(
     rf"({RECORD_NAME}|{WRITER_NAME}|[0-9a-f]{{16,}})\.(\d+)-(\d+)-(\d+)-(\d+)(-\d+)?", re.ASCII
 )
+_LOG_PATTERN = re.compile(r"logs(?:\.(\d+))?\.jsonl", re.ASCII)
 _SUFFIX_PATTERN = re.compile(r"(\.\d+(-\d+){3,4})?", re.ASCII)
 
 
@@ -58,6 +59,19 @@ def list_copy_ids(names: Iterable[str], stem: str) -> list[CopyId]:
     """Return the ids of the files that are named stem and a suffix, in ascending order."""
     ids = {name: parse_copy_id(name) for name in names}
     return sorted(copy for name, copy in ids.items() if name == stem + copy.format_suffix())
+
+
+def choose_log_name(names: Collection[str]) -> str:
+    """Return the log file of the archive's newest job. Each job that continues it has its own."""
+    copy_ids = list_copy_ids(names, RECORD_NAME)
+    index = copy_ids[-1].epoch - (COMMAND_COPY not in copy_ids)
+    return f"logs.{index}.jsonl" if index else "logs.jsonl"
+
+
+def list_log_names(names: Iterable[str]) -> list[str]:
+    """Return the log files in the order of their jobs."""
+    matches = filter(None, map(_LOG_PATTERN.fullmatch, names))
+    return [match[0] for match in sorted(matches, key=lambda match: int(match[1] or 0))]
 
 
 def get_file_name(stored: StoredObject) -> str:

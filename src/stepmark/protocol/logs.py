@@ -9,11 +9,15 @@ from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 LOG_DIRECTORY_NAME = "logs"
 ENTRY_DIRECTORY_NAME = "log-entries"
 """It has each rank's log again, as one LogEntry for each line of JSON."""
 MAX_FILE_BYTES = 16 << 20
+MAX_ENTRY_FILE_BYTES = 16 * MAX_FILE_BYTES
+"""An entry has about 110 bytes beside its text, so only lines of a few characters reach this."""
+DROPPED_LINES_TEXT = "[stepmark: this machine no longer has the rank's earlier lines]\n"
 MAX_EVENT_LOG_BYTES = 256 << 20
 _rotation_lock = threading.Lock()
 
@@ -41,27 +45,44 @@ def get_rotated_path(path: Path) -> Path:
     return path.with_name(f"{path.name}.1")
 
 
-def append_to_log(path: Path, data: bytes, max_bytes: int, must_sync: bool = False) -> None:
-    """A file that would exceed max_bytes first replaces the previous one. Raises OSError."""
+def append_to_log(
+    path: Path, data: bytes, max_bytes: int, must_sync: bool = False, header: bytes = b""
+) -> bool:
+    """Return whether the file would have exceeded max_bytes, and has replaced the previous one.
+
+    The new file then starts with header. Raises OSError.
+    """
     with _rotation_lock:
-        if path.is_file() and 0 < path.stat().st_size > max_bytes - len(data):
+        if is_full := path.is_file() and 0 < path.stat().st_size > max_bytes - len(data):
             path.replace(get_rotated_path(path))
     with path.open("ab") as log:
-        log.write(data)
+        log.write(header + data if is_full else data)
         if must_sync:
             log.flush()
             os.fsync(log.fileno())
+    return is_full
 
 
-def append_entry(run_dir: str, entry: LogEntry) -> None:
+def append_entry(run_dir: str, entry: LogEntry, must_rotate: bool = False) -> None:
+    """The entries rotate with the plain log. A file with a predecessor starts with a newline."""
     (directory := Path(run_dir, ENTRY_DIRECTORY_NAME)).mkdir(exist_ok=True)
-    data = msgspec.json.encode(entry) + b"\n"
-    append_to_log(directory / f"rank-{entry.rank}.jsonl", data, MAX_FILE_BYTES)
+    path, data = directory / f"rank-{entry.rank}.jsonl", msgspec.json.encode(entry) + b"\n"
+    append_to_log(path, data, 0 if must_rotate else MAX_ENTRY_FILE_BYTES, header=b"\n")
 
 
 def read_entry_files(run_dir: str | Path, rank: int | None) -> Iterator[bytes]:
-    """Skip a file that cannot be read, as one that a rotation has just renamed."""
+    """Yield whole lines. Skip a file that cannot be read, as one that a rotation has renamed."""
     directory = Path(run_dir, ENTRY_DIRECTORY_NAME)
     for path in sorted(directory.glob(f"rank-{'*' if rank is None else rank}.jsonl*")):
-        with suppress(OSError):
-            yield path.read_bytes()
+        with suppress(OSError), path.open("rb") as file:
+            if path.suffix == ".1" and file.readline() == b"\n":
+                with suppress(msgspec.DecodeError):
+                    yield _encode_drop_notice(msgspec.json.decode(file.readline(), type=LogEntry))
+            file.seek(0)
+            while content := file.read(MAX_FILE_BYTES) + file.readline():
+                yield content
+
+
+def _encode_drop_notice(first: LogEntry) -> bytes:
+    notice = replace(first, unix_time=first.unix_time - 1e-6, text=DROPPED_LINES_TEXT)
+    return msgspec.json.encode(notice) + b"\n"

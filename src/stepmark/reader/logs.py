@@ -2,25 +2,47 @@
 
 import socket
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from functools import partial
 
 import msgspec
 
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.parts.archive import Archive
+from stepmark.parts.archive import Archive, list_log_names
 from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.protocol.logs import MAX_FILE_BYTES, ReadLogs, read_entry_files
 from stepmark.reader.job import Job
 from stepmark.reader.log_merge import SortedLogs
+from stepmark.reader.retention import keep_readable
 from stepmark.reader.view import check_rank
 from stepmark.transport.sockets import receive_message, send_message
 
-ARCHIVED_LOG_NAME = "logs.jsonl"
 READ_THREAD_COUNT = 32
 _REPLY_DECODER: msgspec.msgpack.Decoder[bytes | None] = msgspec.msgpack.Decoder(bytes | None)
+
+
+def iterate_logs(job: Job, rank: int | None) -> Iterator[SortedLogs]:
+    """Yield the logs of each job in turn: an archive also has those of the job's predecessors."""
+    source = None if job.local_dir else job.get_view().source
+    if not isinstance(source, Archive):
+        with closing(SortedLogs()) as logs:
+            with keep_readable(job):
+                collect_logs(job, rank, logs)
+            yield logs
+        return
+    if not (names := list_log_names(source.directory.list_sizes())):
+        raise UsageError("the archive has no logs; `stepmark logs --copy-to URL` adds them")
+    is_empty = True
+    for name in names:
+        with closing(SortedLogs()) as logs:
+            _collect_archived_logs(source.directory, name, rank, logs)
+            is_empty &= logs.is_empty()
+            yield logs
+    if rank is not None and is_empty:
+        check_rank(rank, job.get_status().workers)
 
 
 def collect_logs(job: Job, rank: int | None, logs: SortedLogs) -> None:
@@ -28,30 +50,27 @@ def collect_logs(job: Job, rank: int | None, logs: SortedLogs) -> None:
     if job.local_dir:
         for content in read_entry_files(job.local_dir, rank):
             logs.add_lines(content)
-    elif isinstance(source := job.get_view().source, Archive):
-        if ARCHIVED_LOG_NAME not in source.directory.list_sizes():
-            raise UsageError("the archive has no logs; `stepmark logs --copy-to URL` adds them")
-        _collect_archived_logs(source.directory, rank, logs)
     else:
+        source = job.get_view().source
         assert isinstance(source, RemoteFragmentSource)
         _request_logs(job, source, rank, logs)
     if rank is not None and logs.is_empty() and (rank_count := job.get_status().workers):
         check_rank(rank, rank_count)
 
 
-def archive_logs(logs: SortedLogs, directory: ExternalDirectory) -> None:
+def archive_logs(logs: SortedLogs, directory: ExternalDirectory, name: str) -> None:
     """Keep the archived entries, whose machines may be gone."""
-    _collect_archived_logs(directory, None, logs)
-    directory.write_chunks(ARCHIVED_LOG_NAME, logs.iterate_json_lines, logs.size_bytes)
+    _collect_archived_logs(directory, name, None, logs)
+    directory.write_chunks(name, logs.iterate_json_lines, logs.size_bytes)
 
 
 def _collect_archived_logs(
-    directory: ExternalDirectory, rank: int | None, logs: SortedLogs
+    directory: ExternalDirectory, name: str, rank: int | None, logs: SortedLogs
 ) -> None:
-    size, rest = directory.list_sizes().get(ARCHIVED_LOG_NAME, 0), b""
+    size, rest = directory.list_sizes().get(name, 0), b""
     for start in range(0, size, MAX_FILE_BYTES):
         buffer = memoryview(bytearray(min(MAX_FILE_BYTES, size - start)))
-        data = rest + buffer[: directory.read_into(ARCHIVED_LOG_NAME, buffer, start)]
+        data = rest + buffer[: directory.read_into(name, buffer, start)]
         lines, _, rest = data.rpartition(b"\n")
         logs.add_lines(lines, rank)
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 import stepmark
 from stepmark.export.checkpoint_reader import CheckpointReader
+from stepmark.export.claim import DestinationClaim
 from stepmark.parts.archive import get_object_name, read_archive_record
 from stepmark.parts.external_directory import _LocalDirectory
 from stepmark.quorum.envelope import encode_envelope
@@ -46,6 +47,14 @@ def archive(finished_run_dir, tmp_path_factory):
     assert run_command(*command, check=False).returncode == 2
     run_command(*command, "--step", find_middle_step(finished_run_dir), "--overwrite")
     return directory
+
+
+@pytest.fixture
+def expired_claims(monkeypatch):
+    """Other commands see no claim of this process, as if it had expired after each check."""
+    monkeypatch.setattr(DestinationClaim, "__enter__", lambda self: self)
+    for name in ("__exit__", "check_exclusive"):
+        monkeypatch.setattr(DestinationClaim, name, lambda *_: None)
 
 
 def test_overwritten_archive_holds_only_the_new_objects(archive):
@@ -221,6 +230,7 @@ def test_object_that_the_store_damages_fails_the_command(
     assert not (options and list(tmp_path.glob("objects/*")))
 
 
+@pytest.mark.usefixtures("expired_claims")
 def test_overwrite_keeps_the_objects_of_a_command_that_has_replaced_its_record(
     finished_run_dir, tmp_path, monkeypatch
 ):
@@ -271,6 +281,7 @@ def test_command_fails_if_another_has_deleted_its_objects(finished_run_dir, tmp_
         read_command_output("archive", tmp_path, "--dir", finished_run_dir)
 
 
+@pytest.mark.usefixtures("expired_claims")
 def test_overwrite_keeps_an_archive_that_is_written_during_its_deletions(
     finished_run_dir, tmp_path, monkeypatch
 ):
@@ -291,6 +302,7 @@ def test_overwrite_keeps_an_archive_that_is_written_during_its_deletions(
 
 @pytest.mark.parametrize("options", [(), ("--overwrite",)])
 @pytest.mark.parametrize("has_marker", [False, True])
+@pytest.mark.usefixtures("expired_claims")
 def test_overwrite_keeps_the_objects_of_a_command_only_if_that_may_write_its_record(
     finished_run_dir, tmp_path, monkeypatch, has_marker, options
 ):
@@ -322,6 +334,7 @@ def test_overwrite_deletes_the_objects_of_killed_commands_of_any_release(
     test_overwritten_archive_holds_only_the_new_objects(destination)
 
 
+@pytest.mark.usefixtures("expired_claims")
 def test_concurrent_commands_write_their_records_to_separate_files(
     finished_run_dir, tmp_path, monkeypatch
 ):
@@ -368,25 +381,23 @@ def test_copy_that_may_lack_output_overwrites_nothing(finished_run_dir, tmp_path
 SIGNALED_COMMAND = """
 import signal
 from stepmark.cli.main import main
-from stepmark.export import archive_writer
+from stepmark.export import archive_writer, claim
 
+claim.EXPIRY_SECONDS = 0.0
 archive_writer._create_record = lambda *_: signal.raise_signal({number})
 main()
 """
-KILLED_OVERWRITE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="killed_overwrite_fills_store"
-)
 
 
-@pytest.mark.parametrize(
-    "number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=KILLED_OVERWRITE)]
-)
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_signaled_overwrite_leaves_no_objects(archive, finished_run_dir, tmp_path, number):
     destination = copy_directory(archive, tmp_path / "copy")
-    command = [sys.executable, "-c", SIGNALED_COMMAND.format(number=number.value)]
     arguments = ["archive", destination, "--dir", finished_run_dir, "--overwrite"]
-    result = subprocess.run([*command, *arguments], timeout=TIMEOUT_SECONDS, check=False)
-    assert result.returncode in (-number, 128 + number)
+    # A killed command deletes nothing. The next one does, although it never writes its record.
+    for current in dict.fromkeys((number, signal.SIGTERM)):
+        command = [sys.executable, "-c", SIGNALED_COMMAND.format(number=current.value)]
+        result = subprocess.run([*command, *arguments], timeout=TIMEOUT_SECONDS, check=False)
+        assert result.returncode in (-current, 128 + current)
     test_overwritten_archive_holds_only_the_new_objects(destination)
 
 

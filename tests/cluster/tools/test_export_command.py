@@ -65,14 +65,16 @@ def test_export_refuses_bad_arguments(finished_run_dir, tmp_path, arguments, mes
     assert not list(tmp_path.iterdir())
 
 
-def test_failed_export_leaves_no_manifest(finished_run_dir, tmp_path):
+def test_failed_export_leaves_the_destination_as_it_was(finished_run_dir, tmp_path):
     run_dir, destination = copy_directory(finished_run_dir, tmp_path / "run"), tmp_path / "export"
     run_command("export", destination, "--dir", run_dir)
     for fragment in run_dir.glob("storage-*/fragments/*-r2.output.*"):
         fragment.unlink()
-    result = run_command("export", destination, "--dir", run_dir, "--overwrite", check=False)
-    assert result.returncode == 1 and b"the output of rank 2" in result.stderr
-    assert not (destination / "manifest.json").exists()
+    for path in (destination, tmp_path / "new"):
+        result = run_command("export", path, "--dir", run_dir, "--overwrite", check=False)
+        assert result.returncode == 1 and b"the output of rank 2" in result.stderr
+    assert assert_expected_export(destination) == STEP_COUNT
+    assert not list((tmp_path / "new").iterdir())
 
 
 def test_load_state_reads_every_retained_step(finished_run_dir):

@@ -4,6 +4,9 @@ import socket
 from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
+import pytest
+
+from stepmark.agent import worker_process
 from stepmark.protocol import logs
 from stepmark.reader.log_merge import SortedLogs
 from stepmark.reader.logs import _request_logs
@@ -39,3 +42,23 @@ def test_reader_gets_the_intact_entries_of_the_reachable_machines(tmp_path, caps
         _request_logs(job, source, 1, received)
         assert list(received) == entries[:1]
     assert "the logs on 1 are missing" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("line_count", [150, 350])
+def test_command_has_every_line_of_the_plain_log_and_names_a_rotation(
+    tmp_path, monkeypatch, line_count
+):
+    for module in (logs, worker_process):
+        monkeypatch.setattr(module, "MAX_FILE_BYTES", 1000)
+    process = SimpleNamespace(
+        _setup=SimpleNamespace(config=SimpleNamespace(run_dir=str(tmp_path))),
+        _create_entry=lambda data: logs.LogEntry(int(data), "host", 0, 1, 0, data.decode()),
+    )
+    for index in range(line_count):
+        worker_process.WorkerProcess._append_to_files(process, "rank-0", b"%09d\n" % index)
+    expected = "".join((tmp_path / "logs" / n).read_text() for n in ("rank-0.log.1", "rank-0.log"))
+    with closing(SortedLogs()) as received:
+        for content in logs.read_entry_files(tmp_path, 0):
+            received.add_lines(content)
+        text = "".join(entry.text for entry in received)
+    assert text == (logs.DROPPED_LINES_TEXT + expected if line_count > 200 else expected)

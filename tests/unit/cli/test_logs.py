@@ -72,8 +72,8 @@ def test_repeated_copy_keeps_the_earlier_entries(logs, monkeypatch, tmp_path):
         expected += (entries := create_entries(100, seed))
         with closing(SortedLogs()) as copied:
             copied.add_lines(encode_lines(entries))
-            log_reader.archive_logs(copied, directory)
-    log_reader._collect_archived_logs(directory, 1, logs)
+            log_reader.archive_logs(copied, directory, "logs.jsonl")
+    log_reader._collect_archived_logs(directory, "logs.jsonl", 1, logs)
     check_entries(list(logs), [entry for entry in expected if entry.rank == 1])
 
 

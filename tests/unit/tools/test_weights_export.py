@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.errors import UsageError
+from stepmark.export.claim import CLAIM_PREFIX
 from stepmark.export.weights_writer import export_weights
 from stepmark.parts.external_directory import _LocalDirectory
 from stepmark.parts.layout import PartFooter, encode_footer
@@ -282,10 +283,16 @@ def test_overwrite_deletes_named_adapters_and_a_state_export(tmp_path):
 def test_export_never_deletes_a_file_that_it_writes(tmp_path, monkeypatch):
     """A store may apply a DELETE after a later PUT."""
     model, deleted_names = create_model(tmp_path), []
-    monkeypatch.setattr(_LocalDirectory, "delete", lambda _, name: deleted_names.append(name))
+    delete_file = _LocalDirectory.delete
+
+    def record_and_delete(self, name):
+        deleted_names.append(name)
+        delete_file(self, name)
+
+    monkeypatch.setattr(_LocalDirectory, "delete", record_and_delete)
     for _ in range(2):
         export_model(model, tmp_path / "export")
-    assert not deleted_names
+    assert [name.startswith(CLAIM_PREFIX) for name in set(deleted_names)] == [True, True]
 
 
 def test_model_is_not_exported_beside_an_adapter_of_unknown_origin(tmp_path):

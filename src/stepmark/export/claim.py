@@ -1,0 +1,124 @@
+"""Gives a destination to one command at a time. The store needs no lock and no conditional write.
+
+Given that a listing shows every completed write (see journal/destination-claims.md):
+- A command writes its claim file and then lists. It holds the claim only if it sees no other.
+- The holder rewrites that file. One that stays unchanged for EXPIRY_SECONDS is revoked by the next
+  command, so no clocks are compared.
+- The holder reads its file before each write, and stops once it is revoked.
+"""
+
+import random
+import re
+import secrets
+import threading
+import time
+from contextlib import suppress
+from typing import Self
+
+from stepmark.errors import StepmarkError, UsageError
+from stepmark.parts.external_directory import (
+    PARTIAL_SUFFIX,
+    ExternalDirectory,
+    open_external_directory,
+)
+
+CLAIM_PREFIX = ".stepmark-claim-"
+RENEWAL_SECONDS = 2.0
+EXPIRY_SECONDS = 15.0
+_CLAIM_NAME = re.compile(rf"{re.escape(CLAIM_PREFIX)}[0-9a-f]{{16}}")
+_CONTENT_BYTES = 8
+
+
+class DestinationClaim:
+    def __init__(self, directory: ExternalDirectory) -> None:
+        self.claim_id = ""
+        self._directory = directory
+        self._is_released = threading.Event()
+        self._thread = threading.Thread(target=self._renew_periodically, daemon=True)
+
+    @property
+    def partial_suffix(self) -> str:
+        """For the holder's incomplete files. A revocation deletes them, so none is renamed late."""
+        return f".{self.claim_id}{PARTIAL_SUFFIX}"
+
+    def __enter__(self) -> Self:
+        """Raise UsageError if another command is writing to the directory."""
+        while True:
+            self._wait_for_other_claims()
+            self.claim_id = secrets.token_hex(8)
+            self._directory.write(name := CLAIM_PREFIX + self.claim_id, bytes(_CONTENT_BYTES))
+            if self._list_claims() == [name]:
+                self._thread.start()
+                return self
+            _revoke_claim(self._directory, name)
+            time.sleep(random.uniform(0, RENEWAL_SECONDS / 2))
+
+    def __exit__(self, *_: object) -> None:
+        self._is_released.set()
+        self._thread.join(EXPIRY_SECONDS)
+        with suppress(OSError):  # It then expires.
+            directory = open_external_directory(self._directory.url, max_retries=1)
+            _revoke_claim(directory, CLAIM_PREFIX + self.claim_id)
+
+    def check_held(self) -> None:
+        if not self._read_claim(CLAIM_PREFIX + self.claim_id):
+            raise self._create_loss_error()
+
+    def check_exclusive(self) -> None:
+        """Unlike check_held, it also finds a revocation that a concurrent renewal has undone."""
+        if self._list_claims() != [CLAIM_PREFIX + self.claim_id]:
+            raise self._create_loss_error()
+
+    def _create_loss_error(self) -> StepmarkError:
+        return StepmarkError(
+            f"another command has taken over {self._directory.url}, because this one did not "
+            f"renew its claim for {EXPIRY_SECONDS:g} s"
+        )
+
+    def _list_claims(self) -> list[str]:
+        sizes = self._directory.list_sizes()
+        return [name for name, size in sizes.items() if size and _CLAIM_NAME.fullmatch(name)]
+
+    def _read_claim(self, name: str) -> bytes:
+        """Return no bytes if it is revoked."""
+        content = bytearray(_CONTENT_BYTES)
+        try:
+            return bytes(content[: self._directory.read_into(name, memoryview(content))])
+        except FileNotFoundError:
+            return b""
+
+    def _wait_for_other_claims(self) -> None:
+        """Return once they are released or revoked."""
+        contents = {name: self._read_claim(name) for name in self._list_claims()}
+        deadline = time.monotonic() + EXPIRY_SECONDS
+        for name, initial_content in contents.items():
+            while content := self._read_claim(name):
+                if content != initial_content:
+                    raise UsageError(
+                        f"another command is writing to {self._directory.url}; "
+                        "wait for it, or choose another destination"
+                    )
+                if time.monotonic() > deadline:
+                    self._expire_claim(name)
+                    break
+                time.sleep(RENEWAL_SECONDS / 10)
+
+    def _expire_claim(self, name: str) -> None:
+        _revoke_claim(self._directory, name)
+        for other in self._directory.list_sizes():
+            if other.endswith(name.removeprefix(CLAIM_PREFIX) + PARTIAL_SUFFIX):
+                self._directory.delete(other)
+
+    def _renew_periodically(self) -> None:
+        while not self._is_released.wait(RENEWAL_SECONDS):
+            with suppress(OSError, StepmarkError):  # The command's next write reports it.
+                self.check_held()
+                name = CLAIM_PREFIX + self.claim_id
+                self._directory.write(name, secrets.token_bytes(_CONTENT_BYTES))
+
+
+def _revoke_claim(directory: ExternalDirectory, name: str) -> None:
+    try:
+        directory.delete(name)
+    except PermissionError:  # A bucket may forbid deletion.
+        directory.write(name, b"")

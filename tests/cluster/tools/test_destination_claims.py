@@ -1,0 +1,131 @@
+"""Commands that write to one destination at the same time, or that are killed while they write."""
+
+import json
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from stepmark.errors import StepmarkError, UsageError
+from stepmark.export import claim
+from stepmark.export.archive_writer import archive_checkpoint
+from stepmark.export.checkpoint_reader import CheckpointReader
+from stepmark.export.destination import open_destination, start_export
+from stepmark.export.safetensors_writer import export_checkpoint
+from stepmark.parts.archive import read_archive_record
+from stepmark.parts.external_directory import _LocalDirectory, open_external_directory
+from stepmark.reader.job import Job
+from tests.cluster.harness import read_command_output
+from tests.cluster.tools.support import STEP_COUNT, assert_expected_export, find_middle_step
+
+
+@pytest.fixture(autouse=True)
+def shorten_renewals(monkeypatch):
+    monkeypatch.setattr(claim, "RENEWAL_SECONDS", 0.05)
+
+
+@pytest.mark.parametrize("command", ["export", "archive"])
+def test_only_one_of_two_simultaneous_commands_writes(
+    finished_run_dir, tmp_path, monkeypatch, command
+):
+    barrier, enter = threading.Barrier(2), claim.DestinationClaim.__enter__
+
+    def enter_together(self):
+        barrier.wait(60)  # Both have found the destination empty.
+        return enter(self)
+
+    def write_copy(step):
+        with closing(Job.open_directory(finished_run_dir)) as job:
+            if command == "export":
+                export_checkpoint(CheckpointReader(job, step), str(tmp_path), None, False)
+            else:
+                archive_checkpoint(CheckpointReader(job, step), str(tmp_path), False)
+        return step
+
+    monkeypatch.setattr(claim.DestinationClaim, "__enter__", enter_together)
+    with ThreadPoolExecutor(2) as executor:
+        steps = (find_middle_step(finished_run_dir), STEP_COUNT)
+        futures = [executor.submit(write_copy, step) for step in steps]
+    winner, loser = sorted(futures, key=lambda future: future.exception() is not None)
+    assert isinstance(loser.exception(), UsageError)
+    if command == "export":
+        assert assert_expected_export(tmp_path) == winner.result()
+    else:
+        assert read_archive_record(str(tmp_path)).get_committed_step() == winner.result()
+
+
+@pytest.mark.parametrize(
+    "store", ["local", pytest.param("s3", marks=pytest.mark.xdist_group("s3_server"))]
+)
+def test_live_claim_refuses_another_command_until_it_is_released(request, tmp_path, store):
+    url = str(tmp_path)
+    if store == "s3":
+        request.getfixturevalue("proxy")
+        url = f"s3://{request.getfixturevalue('s3_server').bucket}/{tmp_path.name}"
+    directory = open_external_directory(url)
+    with claim.DestinationClaim(directory), pytest.raises(UsageError, match="is writing to"):
+        claim.DestinationClaim(directory).__enter__()
+    with claim.DestinationClaim(directory):
+        pass
+    assert not directory.list_sizes()
+
+
+def test_claim_works_in_a_store_that_forbids_deletion(tmp_path, monkeypatch):
+    def refuse_deletion(self, name):
+        raise PermissionError(name)
+
+    monkeypatch.setattr(_LocalDirectory, "delete", refuse_deletion)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 1000.0)
+    for _ in range(2):
+        with start_export(open_destination(str(tmp_path), False), False):
+            pass
+
+
+def test_paused_export_cannot_replace_a_file_of_its_successor(tmp_path, monkeypatch):
+    monkeypatch.setattr(claim.DestinationClaim, "_renew_periodically", lambda self: None)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.1)
+    directory = open_destination(str(tmp_path), False)
+
+    def pause_before_the_rename():
+        yield b"old"
+        with start_export(directory, True) as successor:
+            successor.publish_file("file", b"new")
+
+    with pytest.raises(StepmarkError, match="taken over"), start_export(directory, False) as paused:
+        paused.write_chunks("file", pause_before_the_rename)
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"new"}
+
+
+def test_overwrite_leaves_a_complete_export_after_each_of_its_changes(
+    finished_run_dir, tmp_path, monkeypatch
+):
+    destination, lock, images = tmp_path / "export", threading.RLock(), []
+    command = ("export", destination, "--dir", finished_run_dir, "--overwrite")
+    read_command_output(*command, "--step", step := find_middle_step(finished_run_dir))
+
+    def copy_after(method):
+        def call_and_copy(self, name, *arguments):
+            with lock:
+                method(self, name, *arguments)
+                if not name.startswith(claim.CLAIM_PREFIX):
+                    images.append(shutil.copytree(destination, tmp_path / str(len(images))))
+
+        return call_and_copy
+
+    with monkeypatch.context() as patch:
+        for name in ("write_chunks", "delete"):
+            patch.setattr(_LocalDirectory, name, copy_after(getattr(_LocalDirectory, name)))
+        read_command_output(*command)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.0)
+    for image in (images.pop(1), images.pop(len(images) // 2)):
+        read_command_output("export", image, *command[2:])
+        assert assert_expected_export(image) == STEP_COUNT
+    for image in images:
+        text = (image / "manifest.json").read_text()
+        for path in list(image.iterdir()):
+            if path.name != "manifest.json" and json.dumps(path.name) not in text:
+                path.unlink()
+    steps = list(map(assert_expected_export, images))
+    assert steps == sorted(steps) and set(steps) == {step, STEP_COUNT}
