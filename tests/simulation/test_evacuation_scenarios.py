@@ -197,6 +197,18 @@ def test_sigterm_to_all_machines_takes_one_upload_if_another_has_just_begun():
     assert cluster.list_events("commit")[-1]["held"]
 
 
+def test_last_checkpoint_is_not_confined_to_the_machines_whose_sigterm_comes_last():
+    cluster = start_machines(8, 4, has_deltas=False, options={"checkpoint_steps": 10})
+    agent = find_agent(cluster, 3)
+    start_slow_upload(cluster, agent, 10)
+    cluster.send_command(Command("stop"))
+    signal_hosts(cluster, cluster.hosts[4:])
+    cluster.run_until(lambda: agent.machine.upload_fraction)
+    signal_hosts(cluster, cluster.hosts[:4])
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert len(cluster.checker.newest.checkpoints[-1].parts[3].base.holders) == 8
+
+
 def test_sigterm_to_all_machines_commits_at_once_after_a_loss():
     cluster = start_machines(12, 3, options={"checkpoint_steps": 10})
     rank_hosts = [find_agent(cluster, rank).host for rank in range(3)]
@@ -243,6 +255,7 @@ def test_data_moves_to_domains_that_cannot_hold_the_former_parity(sizes, options
 
 def test_two_remaining_machines_are_told_which_vote_a_restart_needs():
     cluster = start_machines(5, 5)
+    cluster.send_command(Command("stop"))
     reclaim_hosts(cluster, cluster.hosts[2:])
     assert not list_unreadable_keys(cluster, cluster.checker.live_objects.values())
     assert cluster.checker.newest.outcome.message.endswith("whose vote a restart needs")

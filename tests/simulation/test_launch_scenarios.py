@@ -119,8 +119,8 @@ def test_launch_goes_on_if_its_survivors_report_after_the_election():
 @pytest.mark.parametrize("delay", ["none", "until the resume"])
 @pytest.mark.parametrize("action", ["stop", "drain"])
 def test_request_ends_with_its_launch_in_a_paused_coordinator(action, delay):
-    """The forced drain of the only agent of a rank stops the job too."""
-    cluster = start_cluster(step_count=60)
+    """The forced drain of the job's only agent stops it too."""
+    cluster = start_cluster(workers=1, step_count=60)
     leader = cluster.find_leader()
     [standby] = [node for node in cluster.list_nodes("coordinator") if node is not leader]
     command = Command(action, machine=find_agent(cluster, 0).host.name, is_forced=True)

@@ -66,12 +66,20 @@ def list_unreadable_keys(cluster, objects):
     ],
     ids=["too few spares", "leader", "all coordinators", "three remain", "bare majority"],
 )
-def test_job_stops_only_once_the_other_machines_can_resume_it(count, workers, indexes):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_job_stops_or_waits_once_the_other_machines_can_resume_it(
+    count, workers, indexes, is_stopped
+):
     cluster = start_machines(count, workers)
     hosts = [cluster.hosts[index] for index in indexes]
+    if is_stopped:
+        cluster.send_command(Command("stop"))
     reclaim_hosts(cluster, hosts)
     outcome = cluster.checker.newest.outcome
-    assert (outcome.state, outcome.message) == ("stopped", "")
+    if is_stopped or set(cluster.list_hosts("coordinator")) <= set(hosts):
+        assert (outcome.state, outcome.message) == ("stopped", "")
+    else:
+        assert outcome is None and not cluster.list_events("failure")
     finish_with_new_hosts(cluster, hosts)
 
 
@@ -170,10 +178,11 @@ def test_sigterm_to_all_machines_stops_the_job_and_moves_nothing(spread_seconds)
     assert len(list_voter_names(cluster)) == 12 and not cluster.list_events("rewrite")
 
 
-@pytest.mark.parametrize("cause", ["two machines remain", "full disks"])
+@pytest.mark.parametrize("cause", ["one machine remains", "full disks"])
 def test_stop_names_the_machines_whose_data_cannot_move(cause):
     cluster = start_machines(5, 5)
-    hosts = cluster.hosts[2:] if cause == "two machines remain" else cluster.hosts[4:]
+    hosts = cluster.hosts[1:] if cause == "one machine remains" else cluster.hosts[4:]
+    cluster.send_command(Command("stop"))
     for host in hosts:
         cluster.send_command(Command("drain", machine=host.name, is_forced=True))
     if cause == "full disks":

@@ -232,7 +232,6 @@ def test_packed_ranks_whose_memory_grows_stay_within_their_machine():
     run_further_steps(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job stops instead of waiting")
 def test_job_waits_for_machines_after_a_notice_that_leaves_too_little_memory():
     cluster, model = start_packing_cluster(workers=6, storage_nodes=6, colocated=True)
     model.default_memory_bytes = int(1.5 * RANK_BYTES)

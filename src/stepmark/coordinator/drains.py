@@ -7,7 +7,7 @@ A forced drain follows SIGTERM, which is a notice that the machine's disk may be
 the job cannot afford it, the job stops, and evacuation.py delays that until the data has moved.
 """
 
-from collections.abc import Callable, Collection, Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -56,16 +56,11 @@ class DrainPlan(NamedTuple):
 class Drains:
     """Lasts for one generation."""
 
-    def __init__(
-        self,
-        context: CoordinatorContext,
-        can_pack_ranks: Callable[[float, ControlRecord, Collection[int]], bool],
-    ) -> None:
+    def __init__(self, context: CoordinatorContext) -> None:
         self.plan = DrainPlan()
         self.drained_nodes: set[int] = set()
         """An attempt that began before their drain may not commit a fragment on them."""
         self._context = context
-        self._can_pack_ranks = can_pack_ranks
         self._registry = context.registry
         self._first_attempt = 0
         """From this attempt on, no placement has a node of the plan."""
@@ -190,7 +185,7 @@ class Drains:
             if not recent:
                 self._released_nodes = signalled
                 return plan._replace(signalled_nodes=signalled)
-        elif not is_ending and self._may_proceed_packed(now, record, chosen):
+        elif not is_ending and self._may_proceed_without_spares(record, chosen):
             plan = self._create_plan(record, chosen)
         else:
             plan = self._create_evacuation_plan(record, chosen)
@@ -291,7 +286,8 @@ class Drains:
         if pending and self._is_starting:
             live = set(map(_get_launcher, _list_processes(self._context)))
             pending = [drain for drain in pending if drain.launcher in live]
-        if not pending or not self._can_afford(record, self.plan.drains):
+        needs_agents = not all(drain.is_forced for drain in pending)
+        if not pending or not self._can_afford(record, self.plan.drains, needs_agents):
             return []
         busy_processes = {self._context.info.process_id, *busy_agents}
         busy = {
@@ -363,12 +359,15 @@ class Drains:
             return True  # An earlier leader has decided.
         return self._can_afford(record, drains)
 
-    def _may_proceed_packed(
-        self, now: float, record: ControlRecord, drains: Sequence[Drain]
-    ) -> bool:
+    def _may_proceed_without_spares(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
+        """The job packs its ranks or waits, as after a loss. SIGTERM to all agents stops it."""
+        launchers = {drain.launcher for drain in drains}
+        has_agent = any(
+            role == "agent" and _get_launcher(info) not in launchers
+            for role, info in self._list_remaining_nodes()
+        )
         return self._may_proceed(record, drains) or (
-            self._can_afford(record, drains, needs_agents=False)
-            and self._can_pack_ranks(now, record, _list_process_ids(self._context, drains))
+            has_agent and self._can_afford(record, drains, needs_agents=False)
         )
 
     def _can_afford(

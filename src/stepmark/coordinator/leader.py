@@ -95,7 +95,7 @@ class Leader:
             context, self.generation, lambda: self.rewrites.import_count > 0
         )
         self.moves = Moves(context, history, self.record)
-        self.drains = Drains(context, self.formation.can_pack_ranks)
+        self.drains = Drains(context)
         self.evacuation = Evacuation(context)
         self.repair_policy = RepairPolicy(context, self.set_commit)
         self.draining: set[int] = set()
@@ -308,7 +308,7 @@ class Leader:
                 leaving = [
                     r for r in group.reports if (r.info.machine, r.info.launch_id) in launchers
                 ]
-                group.checkpoints.replace_upload(now, leaving)
+                group.checkpoints.replace_upload(now, leaving, self.storage)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
 

@@ -15,12 +15,13 @@ def machines(tmp_path):
 
 
 def test_job_resumes_without_the_disks_of_the_signalled_machines(machines, expected_output):
-    """The first two machines have both coordinators. Too few agents remain, so the job stops."""
+    """The first two machines have both coordinators and all agents, so the job stops."""
     options = ("--storage-nodes", 4, "--coordinators", 2, "--checkpoint-steps", 5)
     options += ("--no-pack-ranks",)
     machines.hold_at("step-6")
     machines.set_flag("expects-stop")
-    machines.start(range(4), "--create", *options)
+    machines.start(range(2), "--create", *options, "--agents", 2)
+    machines.start(range(2, 4), "--create", *options, "--agents", 0)
     machines.wait_for_arrivals(describe=machines.read_logs)
     machines.wait_for_status(lambda status: status["committed_step"] == 5)
     machines.call("pin", "--step", 5)

@@ -193,15 +193,19 @@ class Checkpoints(Committer):
             if not attempt.was_hurried:
                 self._select_mode(is_gated=False)
 
-    def replace_upload(self, now: float, leaving: list[AgentReport]) -> None:
+    def replace_upload(self, now: float, leaving: list[AgentReport], storage: StorageMap) -> None:
         """Abort an upload that has barely begun on the leaving ranks, in favor of a held one.
 
         A notice may be too short for both. A kill of those machines would discard it too. It gets
         as long as the held snapshot would take, so it is never given up for a step that is slower.
+        A held upload is replaced only by one with a wider code: SIGTERM has since reached the few
+        machines to which the first notices confined it.
         """
         attempt = self.attempt if leaving else None
         snapshot = attempt and attempt.first_snapshot
-        if not (attempt and snapshot) or attempt.is_local or attempt.uploads or snapshot.held:
+        if not (attempt and snapshot) or attempt.is_local or attempt.uploads:
+            return
+        if snapshot.held and (attempt.storage or storage).max_width >= storage.max_width:
             return
         attempt.notice_time = attempt.notice_time or now
         config = self._context.config

@@ -89,6 +89,7 @@ class StorageMap:
         self._accepting = [report for node, report in nodes.items() if node in accepting]
         self._capacity = self._count_fragments(accepting)
         self._data_count = data_fragments or get_default_data_count(parity_count)
+        self.max_width = min(self._capacity, self._data_count + parity_count)
         self._preferences = Preferences(slow_machines, receiver_weights or {}, spare_storage)
         self._holder_groups = holder_groups
         self._abort_count = abort_count

@@ -181,11 +181,6 @@ class GroupFormation:
             idle_names = self._choose_idle_agents(now, record, group, draining)
             self.packing.keep_agents((*group.extra_agent_names, *idle_names))
 
-    def can_pack_ranks(self, now: float, record: ControlRecord, excluded: Collection[int]) -> bool:
-        """Whether extra agents can take the ranks for which the other agents do not suffice."""
-        placement = self._plan_packing(now, record, excluded)
-        return placement is not None and not placement.unplaced_peaks
-
     def _choose_idle_agents(
         self, now: float, record: ControlRecord, group: RankGroup, draining: Collection[int]
     ) -> tuple[str, ...]:
