@@ -64,3 +64,24 @@ nine losses among 32 nodes are about seven times less likely than among 40, and 
 - Groups keep 32 neighbours apart only if there are enough of them: four for an even upload, and about nine for a gated one.
   A smaller fleet must name its racks with `--failure-domain`.
 - The simulation has no redirected fragments, no named domains, and speeds that are independent of the host's name.
+
+## Unnamed racks in a small fleet
+
+`python -m journal.experiments.unnamed_racks` **simulates** the loss of each run of 32 neighbours after six rounds, with three seeds. The cells are the share of the runs that
+destroy an object. The 31 runs at the end of the order are shorter, so about 85% means every full rack. The parity is 6 at 64 machines, and 8 in the others.
+
+| Data fragments | Weights | Bytes for each byte | 64 | 128 | 160 | 200 | 250 | 300 | 350 |
+|---|---|---|---|---|---|---|---|---|---|
+| **32, or 24 at 64 machines** | **Yes** | 1.25 to 1.33 | 83-86% | 83-84% | 67-78% | 20-32% | 1-9% | 0 | 0-2% |
+| The same | No | 1.25 | 80-84% | 81-84% | 63-74% | 2-12% | 0 | 0 | 0 |
+| 24 | Yes | 1.33 or more | 83-86% | 69-76% | 4-13% | 1-4% | 0 | 0 | 0 |
+| 24 | No | 1.33 | 80-84% | 55-64% | 3-9% | 0 | 0 | 0 | 0 |
+| 16 | Yes | 1.5 or more | 81-83% | 3-19% | 0 | 0 | 0 | 0 | 0 |
+| 16 | No | 1.5 | 81-86% | 1-4% | 0 | 0 | 0 | 0 | 0 |
+| 8 | No | 2 | 64-67% | 0 | 0 | 0 | 0 | 0 | 0 |
+
+I expected unweighted 24+8 to be enough at 128 machines: four groups that alternate exactly have eight of any 32 neighbours each. But one missing or late machine ends that
+alternation, and a group of 31 borrows nodes. Only plain doubling of the bytes was safe there. At 64 machines the rack is half of the fleet, and takes the voters' majority whatever the code.
+
+None is adopted. Each charges every checkpoint of every fleet of that size for a loss that `--failure-domain` prevents at no cost, and for a guess that racks have consecutive names.
+`test_small_fleet_survives_a_rack_that_no_failure_domain_names` stays an expected failure, and the manual has the first row.
