@@ -13,8 +13,12 @@ as the nodes of `run` do.
 Only one kernel can list such a socket, so cloned virtual machines are never refused. Loopback addresses are exempt: a cluster
 on them is on one machine by construction. Adopting the other command's domain was rejected, because it would depend on the order of the starts.
 
-**Still open** for containers with separate networks. All that they have in common is the boot id, and virtual machines that were
-restored from one memory image have that too. Nothing that a process can read separates the two cases.
+**Containers** with separate networks share only the kernel. Its boot id is no proof, because virtual machines from one memory image have it too. But the difference of the coarse wall clock
+and the coarse monotonic clock is exact to the nanosecond, and each clone sets its own clock. It was equal in 60,000 reads from three network namespaces. Each storage node reports both values, and the
+coordinators give the nodes of one kernel one domain, unless `--failure-domain` names theirs. A refusal would have needed a new option in every pod.
+
+They merge only if the cluster has more boot ids than its parity, or at least three. Otherwise a cluster of containers on one machine, as in tests and demos, could store no checkpoint. So these still count too
+many domains: such a cluster; one on two machines whose parity is already 2; and containers between whose starts the clock was set. Clones whose clocks were never set count too few.
 
 | Default that was rejected, by reasoning | Why |
 |---|---|
@@ -22,7 +26,7 @@ restored from one memory image have that too. Nothing that a process can read se
 | `/etc/machine-id` | Machines from one image often share it, so a whole fleet would be one domain. Many containers lack it. |
 | The system's host name | It is the default of `--host` already. Containers on one host have different ones. |
 
-**Test.** `tests/unit/launch/test_default_failure_domain.py`, with an expected failure for the containers. The script holds.
+**Test.** `tests/unit/launch/test_default_failure_domain.py`, and `tests/simulation/test_container_scenarios.py`. The script holds.
 
 **Cost.** A cluster whose commands all run on one other address takes no checkpoint until they get distinct
 `--failure-domain` names. The audit's deployment now passes them.

@@ -179,6 +179,7 @@ class CoordinatorMachine:
         group = self.leader.group if self.leader else None
         awaited = group.choose_awaited_agents(now) if group else ()
         registry.remove_silent_processes(now, awaited, self._read_time)
+        registry.merge_shared_kernels()
         self.other_jobs.remove_silent_processes(now)
         context.leases.remove_expired_leases(now)
         self._expire_requests(now)

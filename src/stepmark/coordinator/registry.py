@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from stepmark.coordinator.agent_index import AgentIndex
 from stepmark.coordinator.scheduling.memory import RankPeaks
+from stepmark.coordinator.shared_kernels import SharedKernels
 from stepmark.coordinator.voters import choose_witnesses
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
@@ -80,6 +81,8 @@ class Registry:
         self._process_counts: Counter[int] = Counter()
         """By launch id."""
         self._verification_failures: Counter[int] = Counter()
+        self._kernels = SharedKernels()
+        self._kernel_inputs: tuple[int, int] | None = None
         self._failure_timeout = failure_timeout
         self._record: ControlRecord | None = None
         self._reports: dict[int, Report] = {}
@@ -100,6 +103,8 @@ class Registry:
         previous = self._reports.get(process_id)
         if previous and previous.counter >= report.counter:
             return False
+        if isinstance(report, StorageReport):
+            report = self._kernels.apply_domain(report)
         self._reports[process_id] = report
         self._set_report_time(process_id, now)
         if previous is None:
@@ -194,6 +199,18 @@ class Registry:
                 self.storage_revision += 1
         for report in list(self.duplicates.values()):
             self._add_storage_report(report)
+
+    def merge_shared_kernels(self) -> None:
+        """Give the storage nodes of one kernel one failure domain."""
+        parity_count = self._record.membership.parity_count if self._record else 1
+        if self._kernel_inputs == (self.storage_revision, parity_count):
+            return
+        if self._kernels.update_domains([r.info for r in self.storage.values()], parity_count):
+            for node_id, report in self.storage.items():
+                merged = self._kernels.apply_domain(report)
+                self.storage[node_id] = self._reports[report.info.process_id] = merged
+            self.storage_revision += 1
+        self._kernel_inputs = (self.storage_revision, parity_count)
 
     def set_excluded_nodes(self, node_ids: Collection[int]) -> None:
         admitted = [report for report in self.excluded.values() if report.node_id not in node_ids]

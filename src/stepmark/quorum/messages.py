@@ -1,6 +1,7 @@
 """Messages between coordinators and storage nodes. Any may be lost, repeated or reordered."""
 
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -9,6 +10,15 @@ from stepmark.quorum.fragment_batches import FragmentBatch
 from stepmark.quorum.lineage import NO_LINEAGE, Lineage
 from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, StoredObject, Version
 from stepmark.transport.sockets import Address
+
+
+class KernelId(NamedTuple):
+    boot_id: str
+    clock_offset: int | None
+    """The wall clock minus the monotonic one, in nanoseconds. None with --failure-domain.
+
+    Virtual machines from one memory image share boot_id, but each sets its clock separately.
+    """
 
 
 class NodeInfo(Struct, frozen=True, array_like=True, gc=False):
@@ -29,6 +39,8 @@ class NodeInfo(Struct, frozen=True, array_like=True, gc=False):
     join_digest: int = 0
     coordinator_address: Address | None = None
     """Where its launcher runs a coordinator, or would. None in a local cluster."""
+    kernel_id: KernelId | None = None
+    """Of a `node` command's storage node."""
 
     @property
     def is_in_local_cluster(self) -> bool:

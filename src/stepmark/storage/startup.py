@@ -21,6 +21,7 @@ from stepmark.protocol.limits import describe_limit
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import NodeInfo
 from stepmark.storage import control_files
+from stepmark.storage.kernel_id import read_kernel_id
 from stepmark.storage.node import StorageNode
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.pool import ConnectionPool
@@ -34,6 +35,9 @@ logger = logging.getLogger(__name__)
 
 class StorageProcess:
     def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
+        if not info.is_in_local_cluster:
+            kernel_id = read_kernel_id(info.failure_domain == info.address[0])
+            info = msgspec.structs.replace(info, kernel_id=kernel_id)
         self._arguments = (config, info, tasks)
         self._node: StorageNode | None = None
 

@@ -11,15 +11,11 @@ import pytest
 from stepmark.errors import UsageError
 from stepmark.launch import plan
 from stepmark.protocol.config import JobConfig
+from stepmark.storage.kernel_id import read_kernel_id
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import create_listener
 
-REGISTER_SCRIPT = """
-import contextlib, sys
-from stepmark.launch.colocation import register_failure_domain
-from stepmark.transport.handshake import Credentials
-register_failure_domain(contextlib.ExitStack(), Credentials(sys.argv[1]), "container-b", None)
-"""
+KERNEL_ID_SCRIPT = "from stepmark.storage.kernel_id import *; print(read_kernel_id(True))"
 
 
 @pytest.fixture
@@ -86,14 +82,11 @@ def test_command_of_another_job_is_ignored(start_command):
     assert start_command("192.0.2.2", 7460) == {"192.0.2.2"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two_commands_on_one_host")
-def test_command_in_another_container_is_refused(start_command, token):
-    prefix = ["unshare", "--net"]
+def test_command_in_another_container_has_the_same_kernel_id():
+    prefix = ["unshare", "--net", "--uts"]
     if not shutil.which("unshare") or subprocess.run([*prefix, "true"], check=False).returncode:
         pytest.skip("needs the permission to create a network namespace")
-    start_command("192.0.2.1", 7450)
-    command = [*prefix, sys.executable, "-c", REGISTER_SCRIPT, token]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    if "--failure-domain" not in result.stderr:
-        result.check_returncode()
-    assert "--failure-domain" in result.stderr
+    output = subprocess.check_output([*prefix, sys.executable, "-c", KERNEL_ID_SCRIPT], text=True)
+    kernel_id = read_kernel_id(has_default_domain=True)
+    assert output == f"{kernel_id}\n" and kernel_id.clock_offset is not None
+    assert read_kernel_id(has_default_domain=False).clock_offset is None
