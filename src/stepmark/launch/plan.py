@@ -39,6 +39,7 @@ from stepmark.reader.run_directory import (
     CREATED_NAME,
     LAUNCH_NAME,
     TOKEN_NAME,
+    LaunchFileRestorer,
     list_known_machines,
     list_storage_directories,
     list_witness_directories,
@@ -186,6 +187,7 @@ class LaunchPlan:
                 copy_threads=copy_threads,
                 agent_count=max(1, agent_count),
                 args_fingerprint=args_fingerprint,
+                lease_marker=str(self.lease.marker_path),
             )
             for node in self.nodes
         ]
@@ -199,6 +201,7 @@ class LaunchPlan:
             self.failure_domains,
             self.nodes[0].coordinator_address,
         )
+        self.lease.set_file_restorer(LaunchFileRestorer(self.run_dir).restore_files)
 
 
 @dataclass(frozen=True)

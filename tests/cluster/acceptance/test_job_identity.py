@@ -2,17 +2,20 @@
 
 import json
 import shutil
+import signal
 from contextlib import suppress
 
 import psutil
 import pytest
 
+from stepmark.reader.run_directory import read_launch_info
 from tests.cluster.acceptance.machines import Machines
-from tests.cluster.acceptance.support import list_descendants
+from tests.cluster.acceptance.support import JOB_DIRECTORY, list_descendants
 from tests.cluster.harness import kill_launchers, read_command_output, run_command, wait_until
 
 OPTIONS = ("--create", "--checkpoint-steps", 4, "--failure-timeout", 2)
 """Step 4 is the first checkpoint, so no slow earlier upload can make the job skip it."""
+PRINTING_JOB = "printing_job.py:train"
 
 
 @pytest.fixture
@@ -59,6 +62,36 @@ def test_copy_of_a_running_local_job_is_not_that_job(job, tmp_path):
     copy = tmp_path / "copy"
     shutil.copytree(job.cluster.run_dir, copy, ignore=shutil.ignore_patterns("staging-*", "*.tmp"))
     assert not json.loads(read_command_output("status", "--dir", copy, "--json"))["nodes"]
+
+
+def test_suspended_job_leaves_the_next_one_in_its_directory_alone(cluster):
+    target, options = f"{JOB_DIRECTORY}/{PRINTING_JOB}", {"workers": 1, "storage_nodes": 3}
+    cluster.run(target, "old", 100_000, stop_at_step=2, exit_code=75, **options)
+    suspended = cluster.start(target, "old", 100_000, **options).process
+    try:
+        cluster.wait_for_status(lambda status: status.step > 4)
+        suspended.send_signal(signal.SIGSTOP)
+        cluster.run_dir.rename(cluster.run_dir.with_name("deleted"))
+        cluster.run(target, "new", 50, **options)
+        suspended.send_signal(signal.SIGCONT)
+        assert suspended.wait(20) == 1
+    finally:
+        kill_launchers([suspended])
+    assert b"old" not in read_command_output("logs", "--dir", cluster.run_dir)
+    assert (cluster.get_status().state, cluster.get_status().generation) == ("finished", 1)
+
+
+def test_wiped_machine_keeps_its_failure_domain_and_logs(machines):
+    for index in range(3):
+        options = ("--create", "--failure-domain", f"rack{index}", "--", "line", 100_000)
+        machines.start([index], *options, job=PRINTING_JOB, workers=3)
+    machines.wait_for_status(lambda status: status["step"] > 60)
+    directory = get_directory(machines, 2)
+    for path in list(directory.iterdir()):
+        path.rename(machines.root / f"deleted-{path.name}")
+    names = ("created", "launch.json", "logs/rank-*.log", "log-entries/*")
+    wait_until(lambda: all(any(directory.glob(name)) for name in names), machines.read_logs)
+    assert read_launch_info(directory).failure_domains == {machines.hosts[2]: "rack2"}
 
 
 @pytest.mark.parametrize("are_workers_late", [False, True])
