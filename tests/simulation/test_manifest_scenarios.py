@@ -6,7 +6,10 @@ import pytest
 
 from stepmark.coordinator.checkpoint import repair_scope, retention
 from stepmark.protocol.control import Command
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.manifests.files import CatalogFile
 from stepmark.quorum.messages import RELAY_FAN_OUT, ManifestContents, WriteManifests, WriteRecord
+from stepmark.quorum.record import ControlRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.domain_faults import assign_domains, wipe_domains
 from tests.simulation.scenario_steps import (
@@ -268,22 +271,60 @@ def test_restart_without_any_copy_of_a_file_names_it_and_deletes_nothing():
     cluster.run_to_end()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost_manifest_gets_no_advice")
-def test_job_whose_newest_manifest_is_lost_elects_a_leader_for_a_rollback():
+def relaunch_without_manifest(index, has_stopped=True):
+    """Delete every copy of a checkpoint's manifest. Return the cluster and the other's step."""
     cluster = start_cluster()
-    stop_and_shut_down(cluster)
+    if has_stopped:
+        stop_and_shut_down(cluster)
     disks = [host.disk for host in cluster.list_hosts("storage")]
-    digests = cluster.checker.manifests.digests
-    step = cluster.get_committed_step()
-    older = max(v for v, r in cluster.checker.synced.items() if r.get_committed_step() < step)
-    largest = max(
-        get_live_digests(cluster) - digests[older], key=lambda d: len(disks[0].manifests[d])
-    )
+    cluster.run_until(lambda: {d.state.accepted for d in disks} == {cluster.checker.newest.version})
+    record = decode_envelope(disks[0].state.encoded_record, ControlRecord)
+    catalog = decode_envelope(disks[0].manifests[record.catalog.digest], CatalogFile)
+    cluster.cut_power(*cluster.hosts)
     for disk in disks:
-        del disk.manifests[largest]
+        del disk.manifests[catalog.checkpoints[index].chain[0]]
     cluster.relaunch_job()
     cluster.run_for(LONG_WAIT_SECONDS)
+    return cluster, cluster.checker.newest.checkpoints[index - 1].step
+
+
+def roll_back_to(cluster, step):
+    cluster.checker.requested_rollbacks.add(step)
+    cluster.send_command(Command("rollback", step, edit_id=7))
+    cluster.run_for(FAILURE_TIMEOUT)
+
+
+def test_job_whose_newest_manifest_is_lost_elects_a_leader_for_a_rollback():
+    cluster, step = relaunch_without_manifest(-1)
+    assert any(f"`stepmark rollback --step {step}`" in s.message for s in cluster.list_statuses())
+    roll_back_to(cluster, step + 1)
+    assert not cluster.find_leader()
+    roll_back_to(cluster, step)
     assert cluster.find_leader()
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == step
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_rollback_drops_only_the_checkpoint_without_a_manifest_after_a_crash(index):
+    cluster, step = relaunch_without_manifest(index, has_stopped=False)
+    roll_back_to(cluster, step)
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == step
+
+
+def test_rollback_without_a_manifest_waits_until_its_catalog_is_durable():
+    cluster, step = relaunch_without_manifest(-1)
+    disks = [host.disk for host in cluster.list_hosts("storage")]
+    expected = [(disk.state.accepted, dict(disk.fragments)) for disk in disks]
+    drop_manifests_to(cluster, cluster.list_hosts("storage"))
+    roll_back_to(cluster, step)
+    assert [(disk.state.accepted, disk.fragments) for disk in disks] == expected
+    heal_network(cluster)
+    cluster.relaunch_job()
+    cluster.run_for(LONG_WAIT_SECONDS)
+    roll_back_to(cluster, step)
+    cluster.run_to_end()
 
 
 def test_job_survives_the_loss_of_the_domain_that_has_most_copies():

@@ -142,6 +142,9 @@ def pin_checkpoint(
 @use_options(job=open_job)
 def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     """Go back to an older checkpoint. Newer checkpoints and their output are deleted."""
+    if (status := job.send_commands()) and status.intact_step is not None:
+        _discard_lost_checkpoints(job, step, status.intact_step, timeout)
+        return
     view = job.get_view()
     worker_count = len(view.find_checkpoint(step).parts)
     if not _has_ended(job.get_leader_status()):
@@ -160,6 +163,26 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
             "milestones included; to keep them, resume with another --archive"
         )
         print(escape_controls(message))
+
+
+def _discard_lost_checkpoints(job: Job, step: int, intact_step: int, timeout: float) -> None:
+    """No leader exists while a manifest is lost, so the candidate itself applies the rollback."""
+    if step != intact_step:
+        raise UsageError(
+            f"a checkpoint's manifest is lost; first roll back to step {intact_step}, "
+            "the newest checkpoint that has one"
+        )
+    command = Command("rollback", step, edit_id=1 + secrets.randbits(62))
+    deadline = time.monotonic() + timeout
+    while (status := job.send_commands([command])) and not status.has_quorum:
+        if time.monotonic() > deadline:
+            raise StepmarkError(
+                f"rollback is pending after {timeout:g} s: {format_status_line(status)}"
+            )
+        time.sleep(POLL_SECONDS)
+    if command.edit_id not in job.get_view(refresh=True).record.index.edit_ids:
+        raise StepmarkError("the job has found its manifest again, and was not rolled back")
+    print(f"the job resumes from step {step}, without the checkpoints whose manifests are lost")
 
 
 def check_can_drain(status: JobStatus, machine: str) -> None:

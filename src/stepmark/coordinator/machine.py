@@ -5,6 +5,7 @@ Messages only update what is known. advance() makes the decisions, in time linea
 
 import math
 import random
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from stepmark.coordinator.committed_outcome import CommittedOutcome
 from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
 from stepmark.coordinator.handover import Handover
 from stepmark.coordinator.leader import Leader, LeaderDecision, LeaderServices
+from stepmark.coordinator.manifest_status import find_intact_step, roll_back_to_intact
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.other_jobs import OtherJobs
@@ -137,6 +139,8 @@ class CoordinatorMachine:
             case Command() if message.action in EDIT_ACTIONS:
                 if self.leader:
                     self.leader.queue_edit(message)
+                elif message.action == "rollback":
+                    self._request_rollback(message)
             case Command():
                 self._operations.handle_command(now, message)
         return True
@@ -304,6 +308,7 @@ class CoordinatorMachine:
             state="failed" if campaign.unrecoverable.message else state,
             message=campaign.message,
             loss=None if self._lacks_reports else campaign.find_loss(),
+            intact_step=find_intact_step(self.proposer),
             generation=record.version.generation if record else 0,
             step=record.get_reached_step() if record else 0,
             committed_step=checkpoint.step if checkpoint else 0,
@@ -343,6 +348,17 @@ class CoordinatorMachine:
         if include_nodes:
             status = replace(status, profile=get_profile(self.leader))
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
+
+    def _request_rollback(self, edit: Command) -> None:
+        """Without a leader, it may discard only the checkpoints whose manifests are lost."""
+        known, launch_id = self.proposer.known, self.context.info.launch_id
+        if not (known and known.catalog and (intact := self.proposer.download.intact)):
+            return
+        is_new = intact.digest == known.catalog.digest and edit.edit_id not in known.index.edit_ids
+        if is_new and edit.step == find_intact_step(self.proposer):
+            self.proposer.request_rollback(
+                partial(roll_back_to_intact, edit=edit, launch_id=launch_id)
+            )
 
     def _proves_election(self, report: Report) -> bool:
         """Whether report shows that the job has had a leader since this launcher started."""

@@ -171,6 +171,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     newest_redundancy: int | None = None
     """Like redundancy, but without the older checkpoints."""
     loss: LossCause | None = None
+    intact_step: int | None = None
     parity_count: int = 1
     fragments_per_domain: int = 1
     storage_nodes_per_disk: int | None = None

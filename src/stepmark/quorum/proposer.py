@@ -7,6 +7,7 @@ promise with an old disk image while the election is still collecting the others
 A record with new manifest files is *staged*: no node is sent it until those files are durable.
 """
 
+import dataclasses
 import enum
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -17,7 +18,7 @@ from stepmark.errors import CorruptionError
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.identities import has_other_name, update_node_names, update_process_ids
 from stepmark.quorum.lineage import create_lineage
-from stepmark.quorum.manifests.catalog import EMPTY_CATALOG, build_catalog
+from stepmark.quorum.manifests.catalog import EMPTY_CATALOG, Catalog, build_catalog
 from stepmark.quorum.manifests.download import CatalogDownload
 from stepmark.quorum.manifests.files import BATCH_BYTES, take_batch
 from stepmark.quorum.manifests.replication import (
@@ -95,6 +96,9 @@ class Proposer:
         self._is_staging_overdue = False
         self._id = coordinator_id
         self._proof_sequence = 0
+        self._roll_back: Callable[[ControlRecord], ControlRecord] | None = None
+        self._rollback_version: Version | None = None
+        """Of the record for which _roll_back was requested."""
         self._open_attempt: tuple[int, int] | None = None
         self._retry_seconds = retry_seconds
         self._send = send
@@ -172,6 +176,11 @@ class Proposer:
             self._send(holders[self._probe % len(holders)].info.process_id, ReadRecord())
         return None
 
+    def request_rollback(self, roll_back: Callable[[ControlRecord], ControlRecord]) -> None:
+        """End this election with roll_back's result for the record of download.intact."""
+        self._roll_back = roll_back
+        self._rollback_version = self.known.version if self.known else None
+
     def request_backup(self, report: StorageReport, request: BackUpDirectory) -> None:
         self._send(report.info.process_id, request)
 
@@ -216,7 +225,7 @@ class Proposer:
 
     def _enter_phase(self, phase: ProposerPhase) -> None:
         self.phase = phase
-        self.pending = self._staged_storage = None
+        self.pending = self._staged_storage = self._roll_back = None
         self.download.reset_progress()
         self._probe_rounds.clear()
         self._probe_time = self._read_time = float("-inf")
@@ -249,11 +258,8 @@ class Proposer:
         self._start_write(record, nodes)
         if self.catalog is previous:
             self._release_write(nodes, self._is_catalog_durable(record, self.storage_set, nodes))
-            return
-        live = {node: domain for node, domain in self.storage_set.domains.items() if node in nodes}
-        self._staged_storage, self._staging_time = StorageSet(live), None
-        self._is_staging_overdue = False
-        self._replication.push_files(record, self.catalog, previous, self._list_followers(nodes))
+        else:
+            self._stage_write(record, previous, nodes)
 
     def find_manifest_holders(self, nodes: LiveNodes) -> set[int]:
         """Return the storage nodes that have every manifest file of `committed`."""
@@ -397,14 +403,19 @@ class Proposer:
             return
         catalog = self.download.fetch_catalog(now, record, self.catalog, self._spool, nodes)
         self.catalog = catalog or self.catalog
-        for probe, process_ids in self._probe_rounds if catalog else ():
+        is_requested = self._roll_back and self._rollback_version == record.version
+        intact = self.download.intact if is_requested else None
+        for probe, process_ids in self._probe_rounds if catalog or intact else ():
             stable_nodes = {
                 node: report
                 for node, report in electors.items()
                 if report.info.process_id in process_ids and report.probe >= probe
             }
             if self.has_quorum(record, stable_nodes):
-                self._write_back(record, nodes)
+                if intact:
+                    self._write_rollback(record, intact, nodes)
+                else:
+                    self._write_back(record, nodes)
                 return
         process_ids = {report.info.process_id for report in electors.values()}
         is_repeat = self._probe_rounds and self._probe_rounds[-1][1] == process_ids
@@ -423,6 +434,35 @@ class Proposer:
         )
         self._start_write(self.catalog.resolve_record(record), nodes)
         self._release_write(nodes, updates_storage_nodes=False)
+
+    def _write_rollback(self, record: ControlRecord, intact: Catalog, nodes: LiveNodes) -> None:
+        """Stage record's successor in place of a write-back, which needs every manifest file."""
+        assert self._roll_back
+        storage = StorageSet(
+            {
+                node: nodes[node].info.failure_domain
+                for node in record.storage_nodes
+                if node in nodes
+            }
+        )
+        record = replace(
+            self._roll_back(intact.resolve_record(record)),
+            version=Version(self.generation, record.version.sequence + 1),
+            storage_nodes=storage.list_nodes(record),
+        ).replace_index(next_attempt=0, open_attempts=(), adopted_attempt=None)
+        self._enter_phase(ProposerPhase.WRITING_BACK)
+        self.catalog = build_catalog(
+            record, dataclasses.replace(intact, checkpoints=()), self._spool
+        )
+        self.storage_set = storage
+        self._start_write(record.replace_index(checkpoints=self.catalog.checkpoints), nodes)
+        self._stage_write(record, intact, nodes)
+
+    def _stage_write(self, record: ControlRecord, previous: Catalog, nodes: LiveNodes) -> None:
+        live = {node: domain for node, domain in self.storage_set.domains.items() if node in nodes}
+        self._staged_storage, self._staging_time = StorageSet(live), None
+        self._is_staging_overdue = False
+        self._replication.push_files(record, self.catalog, previous, self._list_followers(nodes))
 
     def _start_write(self, record: ControlRecord, nodes: LiveNodes) -> None:
         # A commit that began after a process started shows that the process has forgotten no

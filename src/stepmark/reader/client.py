@@ -91,7 +91,13 @@ class ControlClient:
         self._observe_replies(replies)
         return max(
             replies,
-            key=lambda s: (s.is_leader, s.generation, s.state in FINAL_STATES, len(s.nodes)),
+            key=lambda s: (
+                s.is_leader,
+                s.generation,
+                s.state in FINAL_STATES,
+                s.loss == "manifests",
+                len(s.nodes),
+            ),
             default=None,
         )
 

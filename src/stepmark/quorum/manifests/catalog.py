@@ -148,26 +148,40 @@ class CatalogLoader:
         catalog = decode_envelope(self._files[digest].read_bytes(), CatalogFile)
         self.missing_digests = [name for name in catalog.list_digests() if name not in self._files]
         count = len(catalog.checkpoints)
-        checkpoints = [
+        for index, entry in enumerate(catalog.checkpoints):
             self._load_checkpoint(entry, count - index)
-            for index, entry in enumerate(catalog.checkpoints)
-        ]
         if self.missing_digests:
             return None
+        self._retain_catalog(self._assemble_catalog(digest, catalog))
+        return self._catalog
+
+    def load_intact_checkpoints(self, digest: bytes) -> Catalog | None:
+        """After load_catalog has failed, leave out the checkpoints whose files are missing.
+
+        Return None if none remains, or if another file is missing. No record may name the result.
+        """
+        if digest not in self._files:
+            return None
+        catalog = decode_envelope(self._files[digest].read_bytes(), CatalogFile)
+        entries = tuple(entry for entry in catalog.checkpoints if entry in self._checkpoints)
+        if not (entries and all(name in self._files for c in catalog.outputs for name in c)):
+            return None
+        return self._assemble_catalog(digest, replace(catalog, checkpoints=entries))
+
+    def list_decoded_checkpoints(self) -> list[Checkpoint]:
+        return list(self._checkpoints.values())
+
+    def _assemble_catalog(self, digest: bytes, catalog: CatalogFile) -> Catalog:
+        checkpoints = [self._checkpoints[entry] for entry in catalog.checkpoints]
         checkpoint_chains = [self._checkpoint_chains[entry.chain] for entry in catalog.checkpoints]
         output_chains = [
             self._output_chains.get(chain) or self._decode_layers(chain, decode_output_chain)
             for chain in catalog.outputs
         ]
         outputs = {rank: s for layers in output_chains for rank, s in layers[-1].state.items()}
-        file, complete = self._files[digest], list(filter(None, checkpoints))
-        self._retain_catalog(
-            _create_catalog(file, complete, outputs, checkpoint_chains, output_chains)
+        return _create_catalog(
+            self._files[digest], checkpoints, outputs, checkpoint_chains, output_chains
         )
-        return self._catalog
-
-    def list_decoded_checkpoints(self) -> list[Checkpoint]:
-        return list(self._checkpoints.values())
 
     def _retain_catalog(self, catalog: Catalog) -> None:
         """Release whatever catalog does not name."""
@@ -177,7 +191,7 @@ class CatalogLoader:
         entries = _list_entries(catalog.checkpoint_chains, catalog.checkpoints)
         self._checkpoints = dict(zip(entries, catalog.checkpoints, strict=True))
 
-    def _load_checkpoint(self, entry: CatalogEntry, recent_count: int) -> Checkpoint | None:
+    def _load_checkpoint(self, entry: CatalogEntry, recent_count: int) -> None:
         """recent_count is the number of checkpoints from this one to the newest."""
         chain, chains = entry.chain, self._checkpoint_chains
         if entry not in self._checkpoints and all(digest in self._files for digest in chain):
@@ -188,7 +202,6 @@ class CatalogLoader:
             if _count_old_checkpoints(recent_count, len(checkpoint.parts)):
                 chains[chain], checkpoint = _spool_chain(chains[chain], checkpoint, self._spool)
             self._checkpoints[entry] = checkpoint
-        return self._checkpoints.get(entry)
 
     def _decode_layers(
         self, chain: Chain, decode_chain: Callable[[Sequence[bytes]], list[StateT]]

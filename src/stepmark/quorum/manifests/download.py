@@ -16,6 +16,8 @@ class CatalogDownload:
     def __init__(self, retry_seconds: float, send: Callable[[int, object], None]) -> None:
         self.unavailable_digests: list[bytes] = []
         """The missing files, once every source has been asked for them in vain."""
+        self.intact: Catalog | None = None
+        """With unavailable_digests: the checkpoints that do not need them, and the output."""
         self._unanswered_count = 0
         self._retry_seconds = retry_seconds
         self._send = send
@@ -24,7 +26,7 @@ class CatalogDownload:
         self._request_count = 0
 
     def reset_progress(self) -> None:
-        self.unavailable_digests, self._unanswered_count = [], 0
+        self.unavailable_digests, self.intact, self._unanswered_count = [], None, 0
 
     def handle_contents(self, message: ManifestContents) -> None:
         if self._loader and self._loader.add_files(message.contents):
@@ -43,6 +45,8 @@ class CatalogDownload:
         if record.catalog is None:
             return EMPTY_CATALOG
         digest, loader = record.catalog.digest, self._loader or CatalogLoader(previous, spool)
+        if self.intact and self.intact.digest != digest:
+            self.reset_progress()
         catalog = loader.load_catalog(digest)
         self._loader = None if catalog else loader
         for checkpoint in loader.list_decoded_checkpoints():
@@ -59,6 +63,7 @@ class CatalogDownload:
             self._unanswered_count += 1
             if self._unanswered_count > max(len(sources), MIN_UNANSWERED_REQUESTS):
                 self.unavailable_digests = loader.missing_digests
+                self.intact = self.intact or loader.load_intact_checkpoints(digest)
             process_id = sources[self._request_count % len(sources)].info.process_id
             self._send(process_id, ReadManifests(record.job_id, tuple(loader.missing_digests)))
         return None
