@@ -7,7 +7,7 @@ from typing import Any
 
 from stepmark.errors import MismatchError
 from stepmark.state.codec.containers import MAPPINGS
-from stepmark.state.resharding.parts import list_descendants
+from stepmark.state.resharding.parts import OldSnapshot, list_descendants
 from stepmark.state.snapshot.consent import format_keys
 from stepmark.state.snapshot.format import Composite, Structure, Value, get_node_index
 from stepmark.state.snapshot.origins import Origins
@@ -17,9 +17,8 @@ _BRANCH_KINDS = {*MAPPINGS, "list", "tuple", "namedtuple", "deque", "instance"}
 
 
 def check_coverage(
-    structure: Structure,
+    snapshot: OldSnapshot,
     origins: Origins,
-    rank_count: int,
     replicated_keys: Collection[str],
     resharded_keys: Collection[str],
 ) -> set[int]:
@@ -28,9 +27,11 @@ def check_coverage(
     Returns:
         The nodes that old rank 0 supplies although the other ranks may differ.
     """
+    structure, rank_count = snapshot.structure, snapshot.parts.rank_count
     leaves = _list_leaves(structure, {*replicated_keys, *resharded_keys})
     declared = [value for path, value in leaves.items() if path in replicated_keys]
-    covered, broadcast_indexes = list_descendants(structure, declared), set[int]()
+    declared_indexes = list_descendants(structure, declared)
+    covered, broadcast_indexes = set(declared_indexes), set[int]()
     if "torch" in sys.modules:
         from stepmark.state.resharding.models import cover_models
 
@@ -45,6 +46,11 @@ def check_coverage(
             "worker.steps. For a value that belongs to its rank, such as a count of the rank's "
             f"own records, pass reshard={{{paths[0]!r}: function}}"
         )
+    if "torch" in sys.modules:
+        from stepmark.state.resharding.module_values import check_module_values
+
+        safe_indexes = declared_indexes | broadcast_indexes
+        check_module_values(snapshot, origins, replicated_keys, resharded_keys, safe_indexes)
     return broadcast_indexes
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import CONTAINERS, CUSTOM_FACTORY, MAPPINGS
 from stepmark.state.memory.ranges import describe_array, get_address
+from stepmark.state.resharding.module_nodes import add_unlisted_buffers, list_entries, reset_buffers
 from stepmark.state.resharding.old_values import find_entry
 from stepmark.state.resharding.parts import list_descendants
 from stepmark.state.snapshot.builder import Builder, match_targets
@@ -23,7 +24,7 @@ from stepmark.state.snapshot.format import (
     Value,
     get_node_index,
 )
-from stepmark.state.snapshot.origins import Origins, requires_target
+from stepmark.state.snapshot.origins import Origins, Target, requires_target
 from stepmark.state.snapshot.paths import (
     ATTRIBUTES,
     index_paths,
@@ -34,9 +35,12 @@ from stepmark.state.snapshot.paths import (
 
 
 def remove_values(
-    structure: Structure, keys: Collection[str], process_local: Collection[str]
+    structure: Structure,
+    keys: Collection[str],
+    process_local: Collection[str],
+    initial_objects: dict[str, Any],
 ) -> dict[str, set[str]]:
-    """Remove the values at `keys`, and the attributes in `process_local`. No node index changes.
+    """Remove the values at `keys`, and those of modules in `process_local`. No index changes.
 
     An initial object becomes a reference to that of the new process, so its aliases remain valid.
 
@@ -56,10 +60,12 @@ def remove_values(
     for key, (container, position) in entries.items():
         if (index := get_node_index(container.items[position])) in structure.origins:
             _remove_loaded_attributes(structure, index)
+            add_unlisted_buffers(structure, index)
             nodes[index] = Composite("reference", [], [], key)
         else:
             container.items[position], created_keys[index] = None, key
     _remove_attributes(structure, process_local)
+    reset_buffers(structure, process_local, initial_objects)
     kept_indexes = list_descendants(structure, roots)
     for index in created_keys.keys() & kept_indexes:
         raise MismatchError(
@@ -109,7 +115,7 @@ def _remove_attributes(structure: Structure, names: Collection[str]) -> None:
 
 
 def _remove_loaded_attributes(structure: Structure, owner_index: int) -> None:
-    """A module's or an optimizer's attributes stay, unless they hold its own tensors."""
+    """A module's or optimizer's stay, unless they hold its tensors or its state_dict has them."""
     nodes: list[Any] = structure.nodes
     if nodes[owner_index].kind not in ("module", "optimizer"):
         structure.attributes = [t for t in structure.attributes if t.owner != owner_index]
@@ -117,15 +123,18 @@ def _remove_loaded_attributes(structure: Structure, owner_index: int) -> None:
     indexes = list_descendants(structure, [(owner_index,)], follows_tables=False)
     tensor_indexes = {index for index in indexes if type(nodes[index]) is Array}
 
-    def is_kept(value: Value) -> bool:
+    is_module = nodes[owner_index].kind == "module"
+    loaded_names = list_entries(structure, nodes[owner_index].items[0]) if is_module else {}
+
+    def is_kept(name: Value, value: Value) -> bool:
         descendants = list_descendants(structure, [value])
         is_optimizer = type(value) is tuple and nodes[value[0]].kind == "optimizer"
         if is_optimizer and not any(type(nodes[index]) is Array for index in descendants):
             return False  # The local optimizer of ZeRO, on a rank whose partition is empty.
-        return tensor_indexes.isdisjoint(descendants)
+        return name not in loaded_names and tensor_indexes.isdisjoint(descendants)
 
     for node in (nodes[t.values[0]] for t in structure.attributes if t.owner == owner_index):
-        _select_entries(node, list(map(is_kept, node.items)))
+        _select_entries(node, list(map(is_kept, node.keys, node.items)))
 
 
 def _select_entries(node: Composite, is_kept: list[bool]) -> None:
@@ -154,13 +163,13 @@ def assign_value(
 
     As in a restore, the initial objects that the steps have kept are refilled in place.
     """
-    container, entry_key = _find_live_entry(state, key)
+    container, entry_key = find_live_entry(state, key)
     current = container[entry_key]
     if value is current:
         return
     if hasattr(current, "load_state_dict"):
         try:
-            current.load_state_dict(value)
+            _load_state_dict(current, value)
         except Exception as error:
             raise MismatchError(
                 f"cannot load the result of reshard[{key!r}] into {type(current).__name__}: "
@@ -186,7 +195,22 @@ def assign_value(
     container[entry_key] = builder.get_object(root)
 
 
-def _find_live_entry(state: Any, key: str) -> tuple[Any, Any]:
+def _load_state_dict(target: Any, state_dict: Any) -> None:
+    """The object may be an optimizer, or load one in its attributes."""
+    graph = Target([target]).graph
+    optimizers = [
+        v for n, v in zip(graph.nodes, graph.objects, strict=True) if n.kind == "optimizer"
+    ]
+    if not optimizers:
+        target.load_state_dict(state_dict)
+        return
+    from stepmark.state.torch.modules import preserve_loaded_values
+
+    with preserve_loaded_values(optimizers):
+        target.load_state_dict(state_dict)
+
+
+def find_live_entry(state: Any, key: str) -> tuple[Any, Any]:
     path, container = "", state
     while True:
         entry_keys = container if isinstance(container, dict) else range(len(container))

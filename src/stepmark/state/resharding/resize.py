@@ -20,9 +20,10 @@ from stepmark.state.resharding.generators import (
     digest_generators,
     reseed_generators,
 )
+from stepmark.state.resharding.module_flags import ModuleFlags
 from stepmark.state.resharding.old_values import OldValues
 from stepmark.state.resharding.parts import OldParts, OldSnapshot
-from stepmark.state.resharding.rank_values import assign_value, remove_values
+from stepmark.state.resharding.rank_values import assign_value, find_live_entry, remove_values
 from stepmark.state.resharding.request import ResizeContext
 from stepmark.state.snapshot.origins import Origins
 
@@ -47,6 +48,7 @@ class Resize:
         self._functions = {key: value for key, value in functions if key not in GENERATOR_KEYS}
         self._seed_functions = {key: value for key, value in functions if key in GENERATOR_KEYS}
         self._pairings: dict[int, tuple[OldSnapshot, Pairing]] = {}
+        self._module_flags: dict[int, ModuleFlags] = {}
         report: dict[str, Any] = {"generators": digest_generators(get_global_states())}
         try:
             self._plan_snapshot()
@@ -73,6 +75,7 @@ class Resize:
         structure.changed_names = sorted({n for s in summaries for n in s["changed_names"]})
         for summary in summaries:
             structure.mapped_writes |= summary["mapped_writes"]
+            self._module_flags[0].remove_modes(summary["differing_modes"])
 
     def read_snapshot(self) -> memoryview:
         """Return the snapshot of this rank, without the values at `resharded_keys`."""
@@ -85,6 +88,8 @@ class Resize:
         )
         open_snapshot = functools.lru_cache(maxsize=2)(self._open_snapshot)
         for key, kept_origins in self._kept_origins.items():
+            container, entry_key = find_live_entry(state, key)
+            self._module_flags[0].apply_to(key, container[entry_key])
             old = OldValues(key, self._parts.rank_count, open_snapshot, self._origins.classes)
             assign_value(state, key, self._functions[key](old), self._origins, kept_origins)
 
@@ -98,13 +103,9 @@ class Resize:
     def _plan_snapshot(self) -> None:
         context, origins = self._context, self._origins
         self._template = template = self._open_snapshot(0)
-        self._kept_origins = remove_values(template.structure, self._functions, self._process_local)
+        self._kept_origins = self._remove_values(template)
         self._broadcast_indexes = check_coverage(
-            template.structure,
-            origins,
-            self._parts.rank_count,
-            context.replicated_keys,
-            self._functions,
+            template, origins, context.replicated_keys, self._functions
         )
         self._pairings[0] = template, (pairing := Pairing(template, template, ()))
         self._assembly, self._new_nodes = Assembly(template), {}
@@ -137,8 +138,14 @@ class Resize:
             "cursor": snapshot.read_value(structure.cursor, self._origins.classes),
             "generators": digest_generators(snapshot.read_value(structure.global_generators)),
             "changed_names": structure.changed_names,
+            "differing_modes": self._module_flags[0].compare_with(self._module_flags[rank]),
             "mapped_writes": structure.mapped_writes,
         }
+
+    def _remove_values(self, snapshot: OldSnapshot) -> dict[str, set[str]]:
+        self._module_flags[snapshot.rank] = ModuleFlags(snapshot, self._functions)
+        objects = self._origins.objects
+        return remove_values(snapshot.structure, self._functions, self._process_local, objects)
 
     def _open_snapshot(self, rank: int) -> OldSnapshot:
         return OldSnapshot(self._parts, rank, self._context.check_structure)
@@ -146,7 +153,7 @@ class Resize:
     def _open_pairing(self, rank: int) -> tuple[OldSnapshot, Pairing]:
         if rank not in self._pairings:
             snapshot = self._open_snapshot(rank)
-            remove_values(snapshot.structure, self._functions, self._process_local)
+            self._remove_values(snapshot)
             pairing = Pairing(self._template, snapshot, self._broadcast_indexes)
             self._pairings[rank] = snapshot, pairing
         return self._pairings[rank]

@@ -80,18 +80,19 @@ class TorchOwner(Owner):
 
     def write_attributes(self, values: dict[str, Any], deleted_names: Iterable[str]) -> None:
         for name, value in values.items():
-            member, key = self._find_member(name)
+            member, key = self.find_member(name)
             cls: Any = type(member)
             if key not in _get_excluded_names(cls):  # Format version 2 has some of them.
-                vars(member)[key] = value
-        for member, key in map(self._find_member, deleted_names):
+                fields = vars(member)  # A resize passes the buffers that `state_dict` omits.
+                (fields["_buffers"] if key in fields.get("_buffers", ()) else fields)[key] = value
+        for member, key in map(self.find_member, deleted_names):
             vars(member).pop(key, None)
         for member in self.members.values():
             replay_usage(member)
 
     def loads_attribute(self, name: str) -> bool:
         default = torch.nn.Module.get_extra_state
-        return getattr(type(self._find_member(name)[0]), "get_extra_state", default) is not default
+        return getattr(type(self.find_member(name)[0]), "get_extra_state", default) is not default
 
     def describe_export(self) -> dict[str, Any]:
         """Return what an export of weights needs besides the state_dict. Each snapshot has it."""
@@ -103,7 +104,7 @@ class TorchOwner(Owner):
                 values[f"{prefix}<export>.files"] = files
         return values
 
-    def _find_member(self, qualified_name: str) -> tuple[Any, str]:
+    def find_member(self, qualified_name: str) -> tuple[Any, str]:
         end = len(qualified_name)
         while qualified_name[:end] not in self.members or end == len(qualified_name):
             end = qualified_name.rfind(".", 0, end - 1) + 1

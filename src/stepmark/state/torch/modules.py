@@ -1,7 +1,9 @@
 """What PyTorch modules and optimizers leave out of `state_dict`. This module imports torch."""
 
+import contextlib
 import copy
 import operator
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -114,6 +116,36 @@ def load_optimizer(
             holder.param_groups = optimizer.param_groups
     if isinstance(state_dict, dict) and state_dict.keys() >= {"state", "param_groups"}:
         _restore_saved_tensors(optimizer, inner, state_dict)
+
+
+@contextlib.contextmanager
+def preserve_loaded_values(optimizers: list[Any]) -> Iterator[None]:
+    """Let their `load_state_dict` keep the dtypes of the state, and their own containers."""
+    containers, state_dicts = list(map(OptimizerContainers, optimizers)), {}
+
+    def record_state_dict(optimizer: Any, state_dict: Any) -> None:
+        state_dicts[id(optimizer)] = state_dict
+
+    def undo_casts(optimizer: Any) -> None:
+        state_dict = state_dicts[id(optimizer)]
+        for group, saved in zip(optimizer.param_groups, state_dict["param_groups"], strict=True):
+            for index, parameter in zip(saved["params"], group["params"], strict=True):
+                for name, value in state_dict["state"].get(index, {}).items():
+                    if type(value) not in (int, float):  # The load may turn a step into a tensor.
+                        optimizer.state[parameter][name] = value
+
+    with contextlib.ExitStack() as hooks:
+        for optimizer in optimizers:
+            # A wrapper may omit Optimizer.__init__, and ZeRO passes the state on uncast.
+            has_hooks = "_optimizer_load_state_dict_pre_hooks" in vars(optimizer)
+            if has_hooks and not sharding.is_zero_optimizer(optimizer):
+                hooks.enter_context(optimizer.register_load_state_dict_pre_hook(record_state_dict))
+                hooks.enter_context(optimizer.register_load_state_dict_post_hook(undo_casts, True))
+        yield
+    for container in containers:
+        container.restore_groups()
+        container.restore_state((), lambda *_: True)
+        container.remove_added_fields()
 
 
 def undo_later_loads(optimizer: Any, state_dict: Any) -> None:

@@ -149,7 +149,7 @@ def test_attribute_that_differs_is_refused_unless_it_is_process_local():
 
     parts, name = save_ranks(2, create_ddp_state, run_logged_steps), "module.last_loss"
     with pytest.raises(MismatchError, match=f'add "state/model<attributes>/{name}" to process_'):
-        resize_ranks(parts, 3, create_ddp_state)
+        resize_ranks(parts, 3, create_ddp_state, replicated_keys=["model"])
     options = {"process_local": [f"state/model<attributes>/{name}"]}
     resize_ranks(parts, 3, create_ddp_state, read_result=check_training_state, **options)
 

@@ -1,0 +1,190 @@
+"""What a module or optimizer holds beside the values that DDP or a function provides."""
+
+import pytest
+import torch
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+from stepmark.errors import MismatchError
+from tests.unit.state.resharding.test_torch_values import create_mesh, resize_ranks, save_ranks
+
+WRAPPERS = {
+    "ddp": lambda m, _: DistributedDataParallel(m, init_sync=False, forward_sync_buffers=False),
+    "fsdp": lambda module, world_size: fully_shard(module, mesh=create_mesh((world_size,))),
+}
+
+
+def copy_first(*_):
+    return {"model": lambda old: old[0]}
+
+
+def unwrap_model(state):
+    return getattr(state["model"], "module", state["model"])
+
+
+def create_layer():
+    torch.manual_seed(0)
+    return nn.Sequential(nn.Linear(2, 2), nn.Dropout())
+
+
+def create_annealed_state(*_):
+    model = create_layer()
+    model.register_buffer("temperature", torch.tensor(1.0), persistent=False)
+    model.register_buffer("constant", torch.ones(2), persistent=False)
+    return {"model": model}
+
+
+@pytest.mark.parametrize("is_rebound", [False, True])
+def test_changed_buffer_outside_the_state_dict_is_named_copied_or_reset(is_rebound):
+    def anneal(state, *_):
+        model = state["model"]
+        model.temperature = model.temperature / 2 if is_rebound else model.temperature.div_(2)
+
+    def read_temperatures(**options):
+        states = resize_ranks(
+            parts, 3, create_annealed_state, create_functions=copy_first, **options
+        )
+        return [dict(state["model"].named_buffers())["temperature"].item() for state in states]
+
+    parts, name = (
+        save_ranks(2, create_annealed_state, anneal),
+        "state/model<attributes>/temperature",
+    )
+    with pytest.raises(MismatchError, match=rf'a value for \["{name}"\]'):
+        read_temperatures()
+    assert read_temperatures(replicated_keys=["model"]) == [0.5] * 3
+    assert read_temperatures(process_local=[name]) == [1.0] * 3
+
+
+def test_buffer_outside_the_state_dict_must_be_equal_on_the_old_ranks():
+    parts = save_ranks(
+        2, create_annealed_state, lambda s, rank, _: s["model"].temperature.add_(rank)
+    )
+    with pytest.raises(MismatchError, match="temperature' differs between the old ranks"):
+        resize_ranks(parts, 3, create_annealed_state, create_functions=copy_first)
+
+
+def test_flags_of_a_module_in_reshard_are_kept():
+    def freeze(state, rank, _):
+        state["model"][0].bias.requires_grad = False
+        state["model"][1].eval()
+        state["model"][0].train(rank == 1)
+
+    parts = save_ranks(2, create_annealed_state, freeze)
+    for state in resize_ranks(parts, 3, create_annealed_state, create_functions=copy_first):
+        assert [p.requires_grad for p in state["model"].parameters()] == [True, False]
+        assert [layer.training for layer in state["model"]] == [True, False]
+
+
+def test_gradient_flags_that_differ_are_refused():
+    parts = save_ranks(2, create_annealed_state, lambda s, r, _: s["model"].requires_grad_(r == 0))
+    with pytest.raises(MismatchError, match=r"requires_grad of '0\.bias'"):
+        resize_ranks(parts, 3, create_annealed_state, create_functions=copy_first)
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+@pytest.mark.parametrize("old_count", [1, 2])
+@pytest.mark.parametrize("holder", ["number", "tensor", "buffer", "list", "dict"])
+def test_count_inside_a_parallel_model_is_not_copied_unasked(wrapper, old_count, holder):
+    def create_state(_, world_size):
+        model = create_layer()
+        model.number, model.tensor, model.list, model.dict = 0, torch.zeros(1), [], {"seen": 0}
+        model.register_buffer("buffer", torch.zeros(1))
+        model.views = {"weight": model[0].weight, "mask": torch.ones(2), "size": 2}
+        return {"model": WRAPPERS[wrapper](model, world_size)}
+
+    def count_records(state, *_):
+        model = unwrap_model(state)
+        if holder == "dict":
+            model.dict["seen"] += 6
+        else:
+            setattr(model, holder, getattr(model, holder) + ([6] if holder == "list" else 6))
+
+    def read_counts(**options):
+        def read_count(state, *_):
+            value = getattr(unwrap_model(state), holder)
+            return torch.as_tensor(value["seen"] if holder == "dict" else value).sum().item()
+
+        return resize_ranks(parts, 3, create_state, read_result=read_count, **options)
+
+    parts = save_ranks(old_count, create_state, count_records)
+    name = f"state/model<attributes>/{'module.' * (wrapper == 'ddp')}{holder}"
+    with pytest.raises(MismatchError, match=rf'a value for \["{name}"\]'):
+        read_counts()
+    assert read_counts(replicated_keys=["model"]) == [6] * 3
+    assert read_counts(process_local=[name]) == [0] * 3
+
+
+def test_constant_of_each_rank_is_not_copied_from_a_single_rank():
+    def create_state(rank, world_size):
+        model = create_layer()
+        model.labels = torch.arange(2) + 2 * rank
+        return {"model": WRAPPERS["ddp"](model, world_size)}
+
+    parts, name = save_ranks(1, create_state, lambda *_: None), "module.labels"
+    with pytest.raises(MismatchError, match=name):
+        resize_ranks(parts, 2, create_state)
+    states = resize_ranks(parts, 2, create_state, process_local=[f"state/model<attributes>/{name}"])
+    assert [unwrap_model(state).labels.tolist() for state in states] == [[0, 1], [2, 3]]
+
+
+def test_function_divides_the_sums_of_a_persistent_metric():
+    torchmetrics = pytest.importorskip("torchmetrics")
+
+    def create_state(_, world_size):
+        model = create_layer()
+        model.total = torchmetrics.SumMetric()
+        model.total.persistent(True)
+        return {"model": WRAPPERS["ddp"](model, world_size)}
+
+    def create_functions(rank, _):
+        def merge_sums(old, key="module.total.sum_value"):
+            return old[0] | {key: sum(part[key] for part in old) * (rank == 0)}
+
+        return {"model": merge_sums}
+
+    parts = save_ranks(2, create_state, lambda s, rank, _: unwrap_model(s).total.update(6 + rank))
+    options = {"replicated_keys": ["model"], "create_functions": create_functions}
+    states = resize_ranks(parts, 3, create_state, **options)
+    assert [unwrap_model(state).total.sum_value.item() for state in states] == [13, 0, 0]
+
+
+class OptimizerHolder:
+    def __init__(self, optimizer):
+        self.optimizer = optimizer
+
+    def state_dict(self):
+        return {"optimizer": self.optimizer.state_dict()}
+
+    def load_state_dict(self, state_dict):
+        self.optimizer.load_state_dict(state_dict["optimizer"])
+
+
+@pytest.mark.parametrize("wrap", [lambda optimizer: optimizer, OptimizerHolder])
+def test_optimizer_in_reshard_keeps_its_dtypes_and_groups(wrap):
+    def create_state(*_):
+        model = create_layer().bfloat16()
+        optimizers.append(optimizer := torch.optim.SGD(model.parameters(), lr=0.1))
+        groups.append(optimizer.param_groups[0])
+        return {"model": model, "optimizer": wrap(optimizer)}
+
+    def run_step(state, *_):
+        optimizers[-1].state[state["model"][0].bias]["master"] = torch.full([2], 1.001)
+        groups[-1]["lr"] = 0.5
+
+    def check_rank(state, *_):
+        master = optimizers[-1].state[state["model"][0].bias]["master"]
+        assert torch.equal(master, torch.full([2], 1.001))
+        assert optimizers[-1].param_groups[0] is groups[-1]
+        assert groups[-1]["lr"] == 0.5
+
+    optimizers, groups = [], []
+    resize_ranks(
+        save_ranks(1, create_state, run_step),
+        2,
+        create_state,
+        replicated_keys=["model"],
+        create_functions=lambda *_: {"optimizer": lambda old: old[0]},
+        read_result=check_rank,
+    )
