@@ -75,6 +75,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [rank-replay.md](rank-replay.md) | Rejected: replaying only the lost rank from a log |
 | [notices.md](notices.md) | Moving data before a signalled machine exits |
 | [signalled-commands.md](signalled-commands.md) | When a command that got SIGTERM exits, and what it says |
+| [repair-plan.md](repair-plan.md) | One measure and one plan for repairs and evacuations |
 | [packed-ranks.md](packed-ranks.md) | Several ranks on a surviving machine |
 | [stragglers.md](stragglers.md) | When to wait and when to evict |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job; store outages; the observed failure rate |

@@ -1,5 +1,7 @@
 # A notice is a deadline
 
+[One plan](repair-plan.md) has since replaced the rules of urgency below, and closed the notice during an upload.
+
 **Problem.** SIGTERM to 5 of 12 machines with 4 spares stopped the job. Their commands exited after 3 s, and the deletion of their
 disks then destroyed 16 of 17 objects. With enough spares, repairs were paced, ran two at a time, and waited for the next
 generation's set-up, so two of three drains missed a 30 s notice when the set-up took 20 s.

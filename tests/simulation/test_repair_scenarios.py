@@ -5,6 +5,7 @@ import pytest
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.protocol.control import Command
 from tests.simulation.agent_node import AgentNode
+from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.notice_faults import create_notice, send_notice
 from tests.simulation.scenario_steps import (
@@ -36,6 +37,15 @@ def test_lost_fragments_are_rebuilt_during_the_setup():
         cluster.run_for(LONG_WAIT_SECONDS)
         assert has_full_redundancy(cluster) and len(cluster.list_events("running")) == 1
     cluster.run_to_end()
+
+
+def test_archive_is_written_during_the_setup():
+    options = {"archive_destination": ARCHIVE_URL, "archive_seconds": 0.05}
+    cluster = start_cluster(setup_seconds=40.0, options=options)
+    find_agent(cluster, 0).kill_worker()
+    cluster.run_for(30.0)
+    assert len(cluster.list_events("running")) == 1
+    assert cluster.checker.newest.archive.step == cluster.get_committed_step()
 
 
 def test_storage_machines_repair_and_evacuate_while_no_worker_machine_is_up():
@@ -109,14 +119,13 @@ def test_output_is_repaired_before_older_checkpoints_with_less_redundancy():
     slow_down_rewrites(cluster, LONG_WAIT_SECONDS, kind="part")
     first, second, *_ = cluster.list_hosts("storage")
     old_keys = {s.key for c in cluster.checker.newest.checkpoints[:-1] for s in c.list_objects()}
-    cluster.cut_power(first, second)
-    cluster.delete_fragments(first.disk, [f for f in first.disk.fragments if f.key in old_keys])
+    fragments = [fragment for fragment in first.disk.fragments if fragment.key in old_keys]
+    cluster.delete_fragments(first.disk, fragments)
+    first.processes["storage"].discard_if_damaged(fragments)
     cluster.destroy_host(second)
-    cluster.run_for(SILENCE_SECONDS)
-    cluster.start(first)
     cluster.run_until(
         lambda: is_intact(cluster, cluster.checker.newest.iterate_output_objects()),
-        2 * FAILURE_TIMEOUT,
+        SILENCE_SECONDS + 2 * FAILURE_TIMEOUT,
     )
 
 

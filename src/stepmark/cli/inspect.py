@@ -71,7 +71,10 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         lines.append(f"last commit: {format_duration(status.last_commit_age_seconds)} ago")
     if status.archive:
         lines.append(_describe_archive(status.archive))
-    if status.redundancy is not None and status.redundancy < 0:
+    if (status.redundancy or 0) < 0 and status.signalled_count:
+        machines = format_count(status.signalled_count, "machine")
+        lines.append(f"redundancy: none; the job still needs the {machines} that got SIGTERM")
+    elif status.redundancy is not None and status.redundancy < 0:
         lines.append(
             "redundancy: the running storage nodes lack some data; others may have exited with the "
             "job, so serve it on all machines and run `stepmark verify`"
@@ -84,6 +87,8 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         unit = "storage node" if len(set(domains)) == len(domains) else "failure domain"
         losses = format_count(status.redundancy, f"more {unit}")
         lines.append(f"redundancy: {losses} may be lost{sharing}")
+    if (newest := status.newest_redundancy or 0) > (status.redundancy or 0):
+        lines.append(f"redundancy of the newest checkpoint and the output: {newest}")
     if status.needed_machines:
         machines = join_names(status.needed_machines)
         lines.append(f"keep the disks of {machines}: they have left, but the job needs their votes")

@@ -84,7 +84,11 @@ def list_signalled_machines(
 ) -> tuple[str, ...]:
     """Return none after SIGTERM to all machines, which is an ordinary stop."""
     registry = context.registry
-    if not node_ids or plan.signalled_nodes.issuperset(registry.storage):
+    remaining = (
+        node not in plan.signalled_nodes and report.info.process_id not in plan.process_ids
+        for node, report in registry.storage.items()
+    )
+    if not (node_ids and any(remaining)):
         return ()
     nodes = registry.storage | registry.witnesses
     signalled = plan.signalled_nodes.intersection(node_ids, nodes)

@@ -407,9 +407,13 @@ class Leader:
         return [report for report in spares if not find_refusal(report, group.requirements)]
 
     def _is_restoring(self) -> bool:
+        """Whether a recovery transfers parts. The ranks' set-up may take much longer."""
         if self._outcome or self.record.outcome:  # An evacuation may delay the outcome's commit.
             return False
-        return not self.group.is_running if self.group else self.set_commit.attempt is not None
+        if self.group is None:
+            return self.set_commit.attempt is not None
+        reports = () if self.group.is_running else self.group.reports
+        return any(report.restoring and not report.restore_error for report in reports)
 
     def _advance_rewrites(self, now: float) -> None:
         record, drains, committer = self.record, self.drains.plan, self._get_committer()

@@ -124,6 +124,7 @@ def _add_needed_machines(
     needed = {*status.needed_machines, *list_signalled_machines(context, plan, voters)}
     return replace(
         status,
+        signalled_count=len(plan.signalled_nodes),
         needed_machines=tuple(sorted(needed)),
         needed_data_machines=list_signalled_machines(context, plan, holders),
     )

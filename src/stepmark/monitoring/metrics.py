@@ -20,6 +20,7 @@ _STATUS_GAUGES = {
     "last_commit_age_seconds": ("last_commit_age_seconds", "Age of the newest checkpoint."),
     "checkpoint_interval_seconds": ("checkpoint_interval_seconds", "Time between checkpoints."),
     "redundancy": ("redundancy", "Failure domains that may still be lost without losing the job."),
+    "newest_redundancy": ("newest_redundancy", "The redundancy without older checkpoints."),
     "storage_nodes_per_disk": ("storage_nodes_per_disk", "Most storage nodes on one disk."),
 }
 _COMMIT_GAUGES = {

@@ -190,6 +190,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     drained: tuple[str, ...] = ()
     drain_error: str = ""
     """Why the data of the draining machines cannot be moved."""
+    signalled_count: int = 0
+    """The machines that got SIGTERM and are not drained yet. No redundancy counts them."""
     is_evacuating: bool = False
     """Data is moving from machines that got SIGTERM, whatever the state."""
     released_launchers: tuple[tuple[str, int], ...] = ()

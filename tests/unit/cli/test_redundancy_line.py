@@ -15,3 +15,12 @@ def test_data_of_a_job_whose_nodes_may_have_exited_is_not_called_unreadable(stat
     output = capsys.readouterr().out
     assert ("some data is unreadable" in output) == (state in ("running", "failed"))
     assert "stepmark verify" in output
+
+
+def test_data_on_signalled_machines_is_not_called_unreadable(capsys):
+    status = JobStatus(state="running", redundancy=-1, newest_redundancy=2, signalled_count=3)
+    show_status.__wrapped__(SimpleNamespace(get_leader_status=lambda: status))
+    assert capsys.readouterr().out.splitlines()[1:3] == [
+        "redundancy: none; the job still needs the 3 machines that got SIGTERM",
+        "redundancy of the newest checkpoint and the output: 2",
+    ]

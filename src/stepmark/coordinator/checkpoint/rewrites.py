@@ -7,6 +7,7 @@ a commit then replaces the old objects with the new one. The tasks follow repair
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -252,9 +253,30 @@ class Rewrites:
             return self._wasted_counts[task.source_key] < WASTED_TRANSFER_LIMIT
         return not (task.follows_failure and self.last_error)
 
+    def _preempt_tasks(self, now: float, limits: RewriteLimits) -> None:
+        """Cancel the last tasks of later priorities if the urgent repairs lack agents."""
+        repairs, priority = self.plan.repairs, min(limits.rank_priority, limits.start_priority)
+        running = {task.source_key for task in self.tasks.values()} | self._proposed_keys
+        urgent = takewhile(lambda key: repairs[key].priority <= priority, repairs)
+        waiting_count = sum(k not in running and self._scheduler.is_due(now, k) for k in urgent)
+        if not waiting_count:
+            return
+        agents = chain(*self._choose_agents(now, limits))
+        missing_count = waiting_count - sum(key not in self.tasks for key in agents)
+        later = [
+            (repair.priority, task.start_time, process_id)
+            for process_id, task in self.tasks.items()
+            if (repair := repairs.get(task.source_key)) and not task.stored
+            if repair.priority > limits.rank_priority
+            and process_id not in self._agent_failure_times
+        ]
+        for _, _, process_id in sorted(later, reverse=True)[: max(0, missing_count)]:
+            self._cancel_task(process_id)
+
     def _start_tasks(
         self, now: float, record: ControlRecord, storage: StorageMap, limits: RewriteLimits
     ) -> None:
+        self._preempt_tasks(now, limits)
         idle, ranks = self._choose_agents(now, limits)
         is_rank_required = not idle
         idle, ranks = (
@@ -267,11 +289,12 @@ class Rewrites:
             if repair.priority > limits.start_priority or not (idle or ranks):
                 return
             is_urgent = repair.priority <= limits.rank_priority or repair.redundancy <= 0
-            if limits.is_throttled and not is_urgent and len(self.tasks) >= throttled_count:
-                continue
             agents = idle or (ranks if is_urgent or is_rank_required else [])
+            is_at_limit = limits.is_throttled and len(self.tasks) >= throttled_count
+            if not agents or (is_at_limit and not is_urgent):
+                continue
             keys = [source.key for source in repair.sources]
-            if not agents or any(k in busy or not self._scheduler.is_due(now, k) for k in keys):
+            if any(key in busy or not self._scheduler.is_due(now, key) for key in keys):
                 continue
             report = self._context.registry.find_agent(agents[-1])
             assert report
