@@ -14,12 +14,12 @@ from stepmark.quorum.record import ControlRecord
 
 def plant_unverified_adoption():
     """The new generation reads back only what it has uploaded itself."""
-    original = CheckpointAttempt._list_objects
+    original = CheckpointAttempt.list_objects
 
     def list_objects(attempt):
         return [stored for stored in original(attempt) if stored.key[0] == attempt._generation]
 
-    return patch.object(CheckpointAttempt, "_list_objects", list_objects)
+    return patch.object(CheckpointAttempt, "list_objects", list_objects)
 
 
 @contextmanager
