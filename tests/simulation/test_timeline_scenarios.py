@@ -91,6 +91,17 @@ def measure_lost_time_errors(monkeypatch, seed, colocated, snapshot_seconds):
     return errors
 
 
+def test_failover_that_stalls_the_ranks_has_a_detection_time(monkeypatch):
+    cluster = MeasuredCluster(monkeypatch, colocated=True)
+    cluster.run_until_completed(35)
+    host = cluster.find_leader().host
+    assert any(find_agent(cluster, rank).host is host for rank in range(3))
+    cluster.destroy_host(host)
+    cluster.run_until(lambda: cluster.list_events("failure"))
+    expected = pytest.approx(cluster.loop.now - cluster.step_times[-1][2], abs=1.5 * STEP_SECONDS)
+    assert cluster.list_events("failure")[0]["detection_seconds"] == expected
+
+
 def test_store_outage_that_one_rank_meets_first_is_no_failure(monkeypatch):
     cluster = MeasuredCluster(monkeypatch)
     cluster.run_until_completed(51)

@@ -5,6 +5,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Annotated
 
 from msgspec.structs import replace
@@ -272,6 +273,15 @@ def _edit_record(job: Job, command: Command, timeout: float) -> None:
     def apply_command(running: Job) -> None:
         _repeat_until(running, command, timeout, is_committed, add_previous_edit)
 
+    def serve_edit(run_dir: Path) -> None:
+        """The disks show the commit before the leader has seen it, and has logged its event."""
+        apply_command(served := Job.open_directory(run_dir))
+        sequence, deadline = served.get_view().record.version.sequence, time.monotonic() + timeout
+        while (status := served.send_commands()) and time.monotonic() < deadline:
+            if status.record_sequence >= sequence:
+                return
+            time.sleep(POLL_SECONDS)
+
     if job.local_dir is None or job.is_running():
         apply_command(job)
         return
@@ -281,6 +291,4 @@ def _edit_record(job: Job, command: Command, timeout: float) -> None:
     with ExitStack() as resources:
         config = JobConfig(storage_nodes=MINIMUM_VOTERS)
         plan = plan_local_cluster(resources, job.local_dir, config, 0, 1)
-        run_launch(
-            plan, SilentObserver(), serve=lambda: apply_command(Job.open_directory(plan.run_dir))
-        )
+        run_launch(plan, SilentObserver(), serve=lambda: serve_edit(plan.run_dir))

@@ -50,7 +50,7 @@ class FailureRecorder:
             if self.log.leader_machine:
                 self._add_interruption_time()
                 if is_launch_recorded(self._context, record):
-                    self._log_lost_leader(self.log.leader_machine)
+                    self._log_lost_leader(now, self.log.leader_machine)
                     self._inherit_agents(now)
         self.log = replace(self.log, generation=record.version.generation, rank_agents={})
         self._clock, self._observed_liveness = now, ()
@@ -207,8 +207,11 @@ class FailureRecorder:
     def _count_stored_events(self) -> int:
         return sum(map(self._context.events.live_timeline.timeline.count_events, STORED_EVENTS))
 
-    def _log_lost_leader(self, machine: str) -> None:
-        """The ranks are not fenced yet, so their reports show how far they got, and when."""
+    def _log_lost_leader(self, now: float, machine: str) -> None:
+        """The ranks are not fenced yet, so their reports show how far they got, and when.
+
+        Ranks that have outlived the leader and still make progress have no detection time.
+        """
         context, registry = self._context, self._context.registry
         state = context.events.live_timeline.timeline.builder_state
         step, detection_seconds = 0, max(0.0, context.clock.unix_time - state.last_unix_time)
@@ -216,8 +219,10 @@ class FailureRecorder:
             position = report.failure or report.progress
             if position.step and position.generation >= state.generation:
                 step = max(step, position.step)
-                seconds = report.stalled_seconds + registry.get_silence_seconds(self._clock, key)
-                detection_seconds = min(detection_seconds, max(0.0, seconds))
+                seconds = report.stalled_seconds + registry.get_silence_seconds(now, key)
+                step_seconds = report.step_times.step_seconds if report.step_times else 0.0
+                is_stalled = seconds > step_seconds + context.config.heartbeat_seconds
+                detection_seconds = min(detection_seconds, seconds * is_stalled)
         self.reached_step = step
         context.log_event(
             "failure",
