@@ -43,3 +43,23 @@ which must create a job. So no rule can tell the two apart without a further inp
 
 The earlier job loses nothing. The second fails once the partition ends, now also after a failover.
 `test_two_replaced_racks_with_every_coordinator_create_no_job` stays an expected failure.
+
+## Leads that were tried
+
+A tester of the control plane had left these unrun. Those that could lose data or mix two jobs came first.
+
+| Lead | Result |
+|---|---|
+| A first host keeps `--create` after it has joined as a standby | Reproduced in the simulator: it began to create a job on three empty nodes. Fixed; `test_first_host_that_has_joined_as_a_standby_creates_no_job`. |
+| A standby of the first launch follows another job in a partition | Reproduced in the simulator. It could have led that job with its own command's options. It is now bound once it has seen a leader; `test_standby_of_the_first_launch_follows_no_other_job`. |
+| Another job's quorum makes a node give up an unreadable `control` file | Reproduced in a unit test. Fixed; `test_only_the_quorum_of_its_own_job_replaces_an_unreadable_node`. |
+| A leader that is no first host keeps the old `--join`; a resume announces it until its launch starts | Both reproduced in the simulator, and fixed with [the moved job](bugs/moved_job_takes_new_machines.md). |
+| A live wipe deletes `created` and `launch.json` | [Fixed](bugs/wiped_machine_forgets_domain_and_logs.md). |
+
+These were only read. Each would cost time or a wrong exit code, and no data:
+
+- A machine without storage forgets moved coordinators when its command restarts.
+- A new leader drops a cut-off launcher from `launch_ids`, which then exits 75 after a finish.
+- `--accept-bare-majority` has no effect on a machine that runs no coordinator.
+- A coordinator that answers but cannot lead holds off the successors.
+- A DNS name that grows restarts the first host's coordinator.

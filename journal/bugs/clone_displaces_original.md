@@ -1,3 +1,5 @@
+Status: open if a second disk is lost before the repair.
+
 # An ignored clone took the place of its original during a restart
 
 **Found by** the history tester, a model, on real processes. A storage directory was copied, and the copy later started under another node name, where
@@ -16,3 +18,10 @@ that a replacement and a move need no operator.
 
 **Limit.** The clone still takes the node id if the original stays away for 3 T, or if a coordinator that has never heard the original commits first,
 as after a restart of all machines. Both look like a machine that was replaced by an old image. The job repairs the missing fragments, as for a lost disk.
+
+If another disk has lost its fragments by then, the job fails with `damaged beyond repair`, although the original has enough. Nothing is deleted on the original.
+A restart of the job without the clone resumes it: `test_displaced_original_supplies_the_fragments_that_its_clone_lacks`, whose case with the clone is an expected failure.
+
+**Attempt.** `journal/experiments/displaced_original.py` sends the node's reads to the original, and lets that answer without a confirmation. Both of its scenarios still failed.
+The leader's check of the output asks the process that votes, and found it damaged. And once the clone had stored a checkpoint, the original hid that one instead.
+A fix needs two addresses for one holder, chosen for each fragment, in reads, confirmations and the leader's count of missing fragments.

@@ -9,6 +9,7 @@ from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.lineage import MAX_WRITERS
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import NO_VERSION, ControlRecord
+from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.job_copies import mount_copied_disk, run_copy
 from tests.simulation.scenario_steps import (
@@ -565,6 +566,44 @@ def test_older_clone_replaces_an_original_that_stays_away():
     cluster.run_until(lambda: is_confirmed(clone))
     wait_until_repaired(cluster)
     cluster.run_to_end()
+
+
+def displace_original(is_checkpoint_on_clone=False):
+    """Return a cluster whose third disk has lost its fragments, with the original and its clone."""
+    cluster = start_cluster(step_count=60)
+    original, damaged, _ = cluster.list_hosts("storage")
+    clone = start_older_clone(cluster, original)
+    cluster.cut_power(*cluster.hosts)
+    if not is_checkpoint_on_clone:
+        cluster.delete_fragments(damaged.disk, damaged.disk.fragments)
+    cluster.hosts.remove(original)
+    cluster.relaunch_job()
+    cluster.run_until(lambda: is_confirmed(clone))
+    cluster.run_for(3 * FAILURE_TIMEOUT)
+    cluster.cut_power(*cluster.hosts)
+    cluster.delete_fragments(damaged.disk, damaged.disk.fragments)
+    cluster.hosts.append(original)
+    return cluster, original, clone
+
+
+@pytest.mark.parametrize(
+    "has_clone",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=Violation, reason="clone_displaces_original"
+            ),
+        ),
+    ],
+)
+def test_displaced_original_supplies_the_fragments_that_its_clone_lacks(has_clone):
+    cluster, _, clone = displace_original()
+    if not has_clone:
+        cluster.hosts.remove(clone)
+    cluster.relaunch_job()
+    cluster.run_until_step(cluster.get_committed_step() + 2)
 
 
 def test_disk_that_moves_to_another_host_joins_before_it_loses_its_vote():

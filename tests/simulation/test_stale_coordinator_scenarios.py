@@ -88,6 +88,20 @@ def test_first_host_that_has_joined_as_a_standby_creates_no_job():
     assert not any(host.disk.state.promised_generation for host in hosts)
 
 
+def test_standby_of_the_first_launch_follows_no_other_job():
+    cluster = start_cluster(step_count=1000)
+    cluster.run_for(FAILURE_TIMEOUT)
+    (standby,), job_id = list_standbys(cluster), cluster.checker.newest.job_id
+    reports = list(cluster.find_leader().machine.registry.storage.values())
+    cluster.partition_network([standby.host])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    for index, report in enumerate(reports, 1):
+        info = replace(report.info, process_id=index, launch_id=index)
+        standby.receive(None, replace(report, info=info, node_id=index, job_id=7))
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    assert standby.get_status().job_id == job_id
+
+
 def test_muted_standby_reports_no_loss():
     cluster = start_cluster(step_count=1000)
     cluster.relaunch_job()

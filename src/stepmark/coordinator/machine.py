@@ -157,6 +157,7 @@ class CoordinatorMachine:
                 self._operations.discard_undelivered_requests(cutoff_time)
             if self._proves_election(report):
                 self._campaign.observe_other_leader()
+                self.registry.bind_job(report.job_id)
         return self.registry.add_report(report_time, report)
 
     def set_lacks_reports(self, lacks_reports: bool) -> None:

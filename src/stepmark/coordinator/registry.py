@@ -56,7 +56,7 @@ class Registry:
         """Grows when a process is added or removed."""
         self.job_id = 0
         self.is_bound = False
-        """job_id is final: the run directory names it, or this coordinator has led it."""
+        """job_id is final: the run directory names it, or this coordinator has seen it led."""
         self.launch_ids: set[int] = set()
         """Of the processes that have reported, and of the last launchers that are gone."""
         self._former_launch_ids: dict[int, None] = {}

@@ -8,6 +8,7 @@ import threading
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -15,6 +16,7 @@ from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import download_object
 from stepmark.parts.transfer import Transfer, TransferError
+from stepmark.protocol.control import JobStatus
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.fragment_batches import FragmentBatch, encode_keys
 from stepmark.quorum.messages import ConfirmFragments
@@ -159,6 +161,15 @@ def wait_for_state(data_dir, monkeypatch, quorum_answers):
 @pytest.mark.parametrize("quorum_answers", [[False] * 20, [True, True, True, False] * 5])
 def test_node_keeps_its_identity_without_a_lasting_quorum(tmp_path, monkeypatch, quorum_answers):
     assert wait_for_state(tmp_path, monkeypatch, quorum_answers) == STATE
+
+
+@pytest.mark.parametrize(("job_id", "expected"), [(7, True), (8, False)])
+def test_only_the_quorum_of_its_own_job_replaces_an_unreadable_node(monkeypatch, job_id, expected):
+    status = JobStatus(state="running", has_quorum=True, job_id=job_id)
+    monkeypatch.setattr(startup, "ConnectionPool", MagicMock())
+    monkeypatch.setattr(startup, "receive_message", lambda *_: status)
+    config = MagicMock(job_id=7, read_coordinators=tuple)
+    assert startup._poll_quorum(config, {("host", 1)}) == expected
 
 
 def test_unreadable_control_file_is_set_aside_once_a_quorum_lasts(tmp_path, monkeypatch):
