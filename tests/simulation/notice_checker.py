@@ -46,6 +46,8 @@ class NoticeChecker:
 
     def __init__(self, cluster) -> None:
         self.commands: list[SignalledCommand] = []
+        self.pause_seconds = 0.0
+        """Of each pause of an overloaded leader."""
         self._safe_time = 0.0
         """From then on, the job must survive the loss of all signalled machines."""
         self._fault: tuple[float, float] | None = None
@@ -168,7 +170,7 @@ class NoticeChecker:
         return last.host.has_target and self._end_time < delivery_time
 
     def _get_leader_delay(self) -> float:
-        return max(self._cluster.network.coordinator_delays.values(), default=0.0)
+        return max((self.pause_seconds, *self._cluster.network.coordinator_delays.values()))
 
     def _list_known_absences(self, time: float) -> set[int]:
         """A notice that was sent during a partition may arrive only after it."""
@@ -187,7 +189,7 @@ class NoticeChecker:
         if not self.is_notice_late() and self.is_resumable():
             self._check_deadline()
         leader = cluster.find_leader()
-        if not (leader and self.list_leaving_nodes()):
+        if not (leader and leader.is_running and self.list_leaving_nodes()):
             return
         if (status := leader.get_status()).has_quorum:
             self._check_redundancy(status, leader.machine.leader.record)

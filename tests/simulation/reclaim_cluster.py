@@ -70,6 +70,19 @@ class ReclaimCluster(MovingCluster):
         self.log_event("faults", "notice", host=host.name, seconds=seconds)
         self.notices.observe_notice(SignalledCommand(self, host, seconds, self._reclaim_host))
 
+    def overload_coordinator(self, node, pause_seconds: float) -> None:
+        """It runs for one second between its pauses, until notices.pause_seconds is reset."""
+
+        def pause_node() -> None:
+            if self.notices.pause_seconds and node.is_alive:
+                node.pause()
+                self.loop.schedule(pause_seconds, None, node.resume)
+                self.loop.schedule(pause_seconds + 1.0, None, pause_node)
+
+        self.log_event("faults", "overload", process=node.info.name, pause_seconds=pause_seconds)
+        self.notices.pause_seconds = pause_seconds
+        pause_node()
+
     def lose_host(self, host: Host) -> None:
         self.log_event("faults", "host_destroyed", host=host.name)
         self.notices.observe_loss(host)
@@ -152,6 +165,8 @@ class RandomReclaim(ReclaimCluster):
         self.log_event("faults", "phase", phase=self.phase)
         if (leader := self.find_leader()) and rng.random() < 0.3:
             self.network.coordinator_delays[leader.host] = rng.choice((0.3, 1.2, 1.8))
+        elif leader and rng.random() < 0.2:
+            self.overload_coordinator(leader, rng.choice((1.5, 3.0)))
         self._inject_faults()
         self.wait_for_commands()
         if self.notices.is_resumable():
@@ -265,6 +280,7 @@ class RandomReclaim(ReclaimCluster):
     def _resume_job(self) -> None:
         """A finished job must be served after a restart. Any other must commit again."""
         self.network.coordinator_delays.clear()
+        self.notices.pause_seconds = 0.0
         for host in self.hosts:
             host.disk.is_full = False
         self.log_event("operator", "resume")

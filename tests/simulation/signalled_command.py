@@ -55,11 +55,12 @@ class SignalledCommand(Process):
         nodes = [
             node
             for node in cluster.list_nodes("coordinator")
-            if node.is_running and network.can_connect(self.host, node.host)
+            if network.can_connect(self.host, node.host)
         ]
         for node in nodes:  # A reply of the handshake precedes the request.
             command = self._launcher.create_stop_command()
             node.call_later(0.001 + network.get_delay(node), node.receive, None, command)
+        nodes = [node for node in nodes if node.is_running]
         first_delay = min(map(network.get_delay, nodes), default=0.0)
         timeout = min(REPLY_TIMEOUT_SECONDS, first_delay + LEADER_WAIT_SECONDS)
         polled = max(

@@ -3,6 +3,7 @@
 import pytest
 
 from stepmark.protocol.control import Command
+from stepmark.quorum.messages import ConfirmFragments
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.scenario_steps import LONG_WAIT_SECONDS, list_holders, start_cluster
 
@@ -90,3 +91,17 @@ def test_checkpoints_wait_for_one_copy_of_unreachable_output():
     assert all(host.name in message for host in hosts)
     cluster.start(hosts[0])
     cluster.run_to_end()
+
+
+def test_storage_node_that_dies_in_every_read_back_is_avoided():
+    cluster = start_cluster(storage_nodes=6, step_count=60)
+    host = cluster.list_hosts("storage")[0]
+
+    def crash_host(_source, target, message) -> bool:
+        if is_fatal := target.host is host and isinstance(message, ConfirmFragments):
+            cluster.loop.schedule(0.0, target, cluster.crash_node, target)
+            cluster.loop.schedule(0.05, None, cluster.start, host)
+        return is_fatal
+
+    cluster.network.filters.append(crash_host)
+    cluster.run_until_step(cluster.get_committed_step() + 10)

@@ -18,6 +18,7 @@ from tests.simulation.reclaim_cluster import (
     create_settings,
 )
 from tests.simulation.scenario_steps import find_agent
+from tests.simulation.signalled_command import SignalledCommand
 from tests.simulation.sweep import run_seed
 
 PART_SECONDS = 10.0
@@ -64,6 +65,37 @@ def test_commands_stay_while_a_slow_leader_moves_data():
     assert all(
         message.endswith("is drained") for message in reclaim_hosts(cluster, cluster.hosts[5:])
     )
+
+
+@pytest.mark.parametrize("pause_seconds", [1.5, 3.0])
+def test_commands_stay_while_an_overloaded_leader_moves_data(pause_seconds):
+    cluster = start_fleet(8, 2)
+    cluster.overload_coordinator(cluster.find_leader(), pause_seconds)
+    messages = reclaim_hosts(cluster, cluster.hosts[5:])
+    assert all(message.endswith("is drained") for message in messages)
+
+
+def test_sigterm_to_all_machines_commits_a_long_upload_under_a_slow_leader():
+    cluster, results = start_fleet(6, 6), []
+    step = cluster.get_committed_step()
+    cluster.links.bytes_per_second /= 3
+    cluster.network.coordinator_delays[cluster.find_leader().host] = 1.2
+    for host in cluster.hosts:
+        SignalledCommand(cluster, host, 120.0, lambda _, result: results.append(result))
+    cluster.run_until(lambda: len(results) == 6, 130.0)
+    assert {(result.state, result.message) for result in results} == {("stopped", "")}
+    assert min(result.committed_step for result in results) > step
+
+
+def test_agent_that_restarts_during_a_notice_does_not_stop_the_job():
+    cluster = start_fleet(6, 6)
+    PackingModel(cluster)
+    cluster.run_for(3.0)
+    cluster.crash_node(agent := cluster.hosts[4].processes["agent"])
+    cluster.loop.schedule(1.0, None, cluster.start, agent.host)
+    reclaim_hosts(cluster, cluster.hosts[3:4] + cluster.hosts[5:])
+    cluster.commit_checkpoint()
+    assert not cluster.list_events("outcome")
 
 
 def test_served_job_is_evacuated_before_the_commands_exit():
