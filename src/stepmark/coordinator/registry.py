@@ -80,6 +80,8 @@ class Registry:
         """The same for storage nodes and witnesses, by node identity."""
         self._process_counts: Counter[int] = Counter()
         """By launch id."""
+        self._exited_verifiers: dict[int, int] = {}
+        """By node id: the last process that disappeared before it had answered a check."""
         self._verification_failures: Counter[int] = Counter()
         self._kernels = SharedKernels()
         self._kernel_inputs: tuple[int, int] | None = None
@@ -255,6 +257,12 @@ class Registry:
             unreliable[node_id] = now + AVOID_SECONDS
         self.storage_revision += unreliable.keys() != self.unreliable_nodes.keys()
         self.unreliable_nodes = unreliable
+
+    def record_exit_during_check(self, now: float, node_id: int, process_id: int) -> None:
+        """Each process counts once, however many checks it was running."""
+        if self._exited_verifiers.get(node_id) != process_id:
+            self._exited_verifiers[node_id] = process_id
+            self.record_verification(now, node_id, has_passed=False)
 
     def extend_deadlines(self, seconds: float) -> None:
         """Discount time in which this process was paused and could hear nobody."""

@@ -28,6 +28,8 @@ class _NodeCheck:
     output_fragments: Sequence[FragmentBatch] = ()
     """Of committed output, which only has to be readable."""
     result: FragmentsConfirmed | None = None
+    process_id: int = 0
+    """The last one that got the request."""
     read_count: int = 0
     progress_time: float | None = None
     """None until the advance() that follows the progress."""
@@ -124,6 +126,8 @@ class ConfirmationRound:
             if (report := registry.storage.get(node_id)) is None or node_id in self._excluded_nodes:
                 if check.fragments:
                     self.error = "a storage node failed after it acknowledged a fragment"
+                if check.fragments and check.process_id and check.result is None:
+                    registry.record_exit_during_check(now, node_id, check.process_id)
                 continue
             name, process_id = report.info.name, report.info.process_id
             check.progress_time = now if check.progress_time is None else check.progress_time
@@ -131,6 +135,7 @@ class ConfirmationRound:
             if check.result is None and not is_stalled:
                 is_complete &= self.is_output_found and not check.fragments
                 if is_send_due:
+                    check.process_id = process_id
                     self._context.send(process_id, self._create_request(check))
             elif not check.fragments:
                 if check.result is None and not self.is_output_found:
