@@ -3,6 +3,7 @@
 import random
 from dataclasses import replace
 
+from stepmark.launch.launcher import LINGER_SECONDS, RELEASE_ANNOUNCEMENT_SECONDS
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import Command, JobStatus
 from stepmark.quorum.record import ControlRecord
@@ -68,7 +69,7 @@ class ReclaimCluster(MovingCluster):
 
     def signal_host(self, host: Host, seconds: float = UNLIMITED_NOTICE_SECONDS) -> None:
         self.log_event("faults", "notice", host=host.name, seconds=seconds)
-        self.notices.observe_notice(SignalledCommand(self, host, seconds, self._reclaim_host))
+        self.notices.observe_notice(SignalledCommand(self, host, seconds, self._handle_exit))
 
     def overload_coordinator(self, node, pause_seconds: float) -> None:
         """It runs for one second between its pauses, until notices.pause_seconds is reset."""
@@ -102,8 +103,29 @@ class ReclaimCluster(MovingCluster):
     def wait_for_commands(self) -> None:
         """Return early if the job is lost."""
         commands = self.notices.commands
-        while any(command.is_alive for command in commands) and self.notices.is_resumable():
+        while any(c.host in self.hosts for c in commands) and self.notices.is_resumable():
             self.run_for(0.1)
+
+    def _has_ended(self) -> bool:
+        record = self.checker.newest
+        return bool(
+            record.outcome and (record.archive.is_final or not self.config.archive_destination)
+        )
+
+    def _handle_exit(self, command: SignalledCommand, result: JobStatus | None) -> None:
+        """As in the launcher, a coordinator outlasts the job so that the others hear of its end."""
+        host, end_time = command.host, self.loop.now
+        if result and "coordinator" in host.processes and self._has_ended():
+            end_time += LINGER_SECONDS if host.has_target else RELEASE_ANNOUNCEMENT_SECONDS
+
+        def exit_when_heard() -> None:
+            is_awaited = any(other.is_alive for other in self.notices.commands)
+            if is_awaited and self.loop.now < min(end_time, command.deadline):
+                self.loop.schedule(0.2, None, exit_when_heard)
+            else:
+                self._reclaim_host(command, result)
+
+        exit_when_heard()
 
     def _reclaim_host(self, command: SignalledCommand, result: JobStatus | None) -> None:
         host, message = command.host, result and result.message
@@ -270,12 +292,6 @@ class RandomReclaim(ReclaimCluster):
         pairs = self.partition_network([host])
         self.loop.schedule(seconds, None, self.network.partitions.remove, pairs)
         self.notices.observe_partition(seconds)
-
-    def _has_ended(self) -> bool:
-        record = self.checker.newest
-        return bool(
-            record.outcome and (record.archive.is_final or not self.config.archive_destination)
-        )
 
     def _resume_job(self) -> None:
         """A finished job must be served after a restart. Any other must commit again."""
