@@ -36,6 +36,6 @@ A launch's first copy starts after the restore. An imported job has no copy befo
 
 ## Left
 
-- An exception in the job's set-up is a failure, and no refusal: the job becomes `failed`, and its last copy is made.
+- Except during a resize, an exception in the job's set-up is a failure, and no refusal: the job becomes `failed`, and its last copy is made.
 - `--from-archive A --archive A` takes the archive from a job that still runs. The archive of a running job looks like that of a lost one.
 - The store's owner is read in the background. If that takes longer than the restore, another job's URL fails the job instead of refusing the launch.

@@ -1,18 +1,20 @@
 """Copies to an archive whose store damages files, loses them or answers slowly."""
 
 import pytest
+from msgspec.structs import replace
 
 from stepmark.coordinator.archive import checkpoint_copy
 from stepmark.parts.archive import get_object_name, parse_copy_id
 from stepmark.protocol.control import Command
 from tests.simulation.checker import Violation
-from tests.simulation.scenario_steps import list_holders
+from tests.simulation.scenario_steps import list_holders, stop_and_shut_down
 from tests.simulation.test_archive_scenarios import (
     create_cluster,
     delay_next_request,
     get_status,
     wait_for_final_status,
 )
+from tests.simulation.test_import_scenarios import delay_imports
 
 
 def damage_file(store, name):
@@ -206,3 +208,38 @@ def test_accepted_loss_of_output_on_a_destroyed_machine_leaves_a_gap():
     record = cluster.archive_store.record
     gaps = [(gap.stored.key.rank, gap.offset, gap.size) for gap in record.list_output_gaps()]
     assert record.finished and gaps == [(0, segment.offset, segment.size)]
+
+
+def test_rollback_keeps_the_archived_output_before_a_target_that_the_archive_lacks():
+    cluster = create_cluster({"segment_bytes": 1}, archive_seconds=1000.0, keep_checkpoints=100)
+    for step in (10, 20):
+        cluster.run_until_step(step)
+        cluster.send_command(Command("stop"))
+        newest_step = wait_for_final_status(cluster).committed_step
+        if step == 10:
+            cluster.relaunch_job()
+    assert min(cluster.archive_store.list_steps()) > 6
+    cluster.checker.requested_rollbacks.add(6)
+    cluster.send_command(Command("rollback", 6, newest_step=newest_step, edit_id=1))
+    cluster.run_until(lambda: cluster.checker.newest.get_committed_step() == 6)
+    cluster.checker.accepts_lost_output = True
+    for fragment, host in list_holders(cluster, cluster.checker.newest.outputs[0][0].stored):
+        cluster.delete_fragments(host.disk, [fragment])
+    cluster.relaunch_job(accept_lost_output=True)
+    assert not wait_for_last_copy(cluster).error
+    record = cluster.archive_store.record
+    assert record.finished and not record.list_output_gaps()
+
+
+def test_archive_of_only_the_leaders_command_gets_no_copy():
+    cluster = create_cluster(archive_destination=None, milestone_steps=5)
+    cluster.run_until_step(12)
+    stop_and_shut_down(cluster)
+    cluster.relaunch_job()
+    for node in cluster.list_nodes("coordinator"):
+        launch = node.machine.context.launch
+        launch.config = launch._command_config = replace(launch.config, archive_destination="other")
+    for agent in cluster.list_nodes("agent"):
+        delay_imports(agent, lambda: 20.0)
+    cluster.run_until(lambda: cluster.checker.newest.finished)
+    assert not cluster.archive_store.files

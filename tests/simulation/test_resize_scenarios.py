@@ -7,10 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from stepmark.coordinator import directives
-from stepmark.protocol.agent import AgentDirective
+from stepmark.protocol.agent import AgentDirective, Failure
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import Resize
+from tests.simulation import worker_model
 from tests.simulation.checker import Violation
 from tests.simulation.notice_faults import send_notice
 from tests.simulation.random_faults import RESIZE_SEEDS
@@ -93,6 +94,18 @@ def test_resize_without_permission_or_with_a_refusing_rank_changes_nothing():
     assert "cannot be resharded" in wait_for_refusal(cluster)
     cluster.refusing_ranks = set()
     resize_and_stop(cluster, 6)
+
+
+def test_exception_in_a_reshard_function_changes_nothing(monkeypatch):
+    def raise_exception(session, message):
+        session._send(Failure(session._generation, "exception", 0, message))
+        yield from session._wait_until(lambda _: False)
+
+    cluster = create_stopped_cluster()
+    monkeypatch.setattr(worker_model.Session, "_fail", raise_exception)
+    cluster.refusing_ranks = set(range(6))
+    relaunch_job(cluster, 6, "workers")
+    assert "cannot be resharded" in wait_for_refusal(cluster)
 
 
 def test_notice_moves_the_data_after_a_rank_has_refused_the_resize():

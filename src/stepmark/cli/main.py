@@ -94,7 +94,18 @@ def _discard_unwritable_output() -> None:
             sys.stdout.close()
 
 
+def _fix_hash_seed() -> None:
+    """An export has the same bytes each time only if sets have the same order."""
+    if sys.argv[1:2] == ["export"] and os.environ.get("PYTHONHASHSEED") != "0":
+        os.execve(
+            sys.executable,
+            [sys.executable, *sys.orig_argv[1:]],
+            os.environ | {"PYTHONHASHSEED": "0"},
+        )
+
+
 def main() -> None:
+    _fix_hash_seed()
     _open_missing_streams()
     _buffer_standard_output()
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.

@@ -14,12 +14,16 @@ from typer import Argument, Option
 from stepmark.cli.display import escape_controls, format_status_line
 from stepmark.cli.options import create_positive_option, open_job, use_options
 from stepmark.errors import StepmarkError, UsageError
+from stepmark.parts.archive import Archive, format_rollback_note
+from stepmark.parts.external_directory import open_external_directory
 from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.protocol.text import join_names
+from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.tolerance import Tolerance
 from stepmark.reader.job import Job
+from stepmark.reader.run_directory import is_original_directory
 from stepmark.reader.verify import check_checkpoint_readable
 
 POLL_SECONDS = 0.1
@@ -152,7 +156,8 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
         raise UsageError("the job is running; end it with `stepmark stop` first")
     check_checkpoint_readable(view, step)
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
-    _edit_record(job, command, timeout)
+    is_copy = job.local_dir and not is_original_directory(job.local_dir)
+    record = _edit_record(job, command, timeout)
     is_resized = worker_count != view.record.get_worker_count()
     print(f"the job resumes from step {step}" + f" with --workers {worker_count}" * is_resized)
     if deleted_steps := [c.step for c in view.record.checkpoints if c.step > step]:
@@ -164,6 +169,23 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
             "milestones included; to keep them, resume with another --archive"
         )
         print(escape_controls(message))
+        if not is_copy:  # The archive is that of the original.
+            _note_rollback(record)
+
+
+def _note_rollback(record: ControlRecord) -> None:
+    """Keep --from-archive from resuming the discarded steps without being told to."""
+    url = record.archive.url
+    try:
+        archive = Archive(open_external_directory(url, max_retries=2))
+        if archive.read_newest_record().job_id == record.job_id:
+            archive.directory.write(format_rollback_note(record), b"\n")
+    except Exception as error:  # fsspec backends share no base class.
+        message = (
+            f"warning: cannot note the rollback in {url}: {error}. Until the job commits again, "
+            "--from-archive resumes the discarded steps, unless you pass --from-step"
+        )
+        print(escape_controls(message), file=sys.stderr)
 
 
 def _discard_lost_checkpoints(job: Job, step: int, intact_step: int, timeout: float) -> None:
@@ -253,10 +275,10 @@ def _repeat_until(
     return status
 
 
-def _edit_record(job: Job, command: Command, timeout: float) -> None:
+def _edit_record(job: Job, command: Command, timeout: float) -> ControlRecord:
     """An edit needs a quorum, so the storage nodes of a local job that has ended are started.
 
-    It is done once a committed record has its id. An older record may show the same effect.
+    Return the first record that is seen to have its id. An older record may show the same effect.
     """
     command = replace(command, edit_id=1 + secrets.randbits(62))
 
@@ -284,7 +306,7 @@ def _edit_record(job: Job, command: Command, timeout: float) -> None:
 
     if job.local_dir is None or job.is_running():
         apply_command(job)
-        return
+        return job.get_view().record
     from stepmark.launch.launcher import SilentObserver, run_launch  # Slow to import.
     from stepmark.launch.plan import plan_local_cluster
 
@@ -292,3 +314,4 @@ def _edit_record(job: Job, command: Command, timeout: float) -> None:
         config = JobConfig(storage_nodes=MINIMUM_VOTERS)
         plan = plan_local_cluster(resources, job.local_dir, config, 0, 1)
         run_launch(plan, SilentObserver(), serve=lambda: serve_edit(plan.run_dir))
+    return job.get_view().record

@@ -72,10 +72,10 @@ class CoordinatorNode:
         Path(config.data_dir).mkdir(parents=True, exist_ok=True)
         archived, archive_error = None, ""
         if config.job.create and config.job.archive_url:
-            from stepmark.parts.archive import read_archive_record  # Slow to import.
+            from stepmark.parts.archive import read_import_record  # Slow to import.
 
             try:
-                archived = read_archive_record(config.job.archive_url, config.job.archive_step)
+                archived = read_import_record(config.job.archive_url, config.job.archive_step)
             except StepmarkError as error:
                 archive_error = str(error)
                 logger.warning("this machine can only join a job that exists: %s", error)

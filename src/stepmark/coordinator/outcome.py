@@ -50,6 +50,8 @@ class OutcomeDecision:
     def end_launch(self, record: ControlRecord, outcome: Outcome) -> None:
         if self.outcome:
             return
+        if previous := record.launch.cleared_outcome:
+            outcome = self._adjust_early_outcome(record, previous, outcome)
         if not get_committed_outcome(self._context, record):
             self.client_ids = tuple(self._operations.client_ids)
         launch_ids = list_launcher_ids(self._context)
@@ -78,6 +80,20 @@ class OutcomeDecision:
         if context.config.target is None or is_job_served(context, record):
             self._keep_outcome(record, previous)
             self.is_served = True
+
+    def _adjust_early_outcome(
+        self, record: ControlRecord, previous: Outcome, outcome: Outcome
+    ) -> Outcome:
+        """Return the outcome of a launch whose ranks have not restored their states."""
+        if outcome.original_launch_ids is not None:
+            return outcome
+        if outcome.state == "failed" and record.world_size != record.get_worker_count():
+            launch_ids = previous.get_original_launch_ids()  # No step precedes a resize's commit.
+            return replace(previous, refusal=outcome.message, original_launch_ids=launch_ids)
+        is_at_stop_step = record.get_committed_step() == self._context.config.stop_at_step
+        if outcome.state == "stopped" and previous.state == "finished" and is_at_stop_step:
+            return Outcome("finished")
+        return outcome
 
     def _keep_outcome(self, record: ControlRecord, previous: Outcome) -> None:
         launch_ids = previous.get_original_launch_ids()

@@ -46,6 +46,8 @@ def add_leader_status(
         message = "; ".join(filter(None, (THROTTLED_MESSAGE, message)))
     if state in ("waiting", "failed") and leader.rewrites.plan.lacks_fragments:
         status = replace(status, loss=status.loss or "fragments")
+    if leader.rewrites.import_count:
+        status = replace(status, step=0, committed_step=0)
     status = leader.drains.add_status(replace(status, state=state), leader.record)
     status = _add_needed_machines(status, context, leader)
     redundancy, newest_redundancy = _compute_redundancies(context, leader)
@@ -63,7 +65,6 @@ def add_leader_status(
         finished_launch_ids=list_finished_launchers(leader.record),
         confirmed_client_ids=leader.list_confirmed_client_ids(),
         step=max(status.step, group.step if group and state != "stopped" else 0),
-        committed_step=0 if leader.rewrites.import_count else status.committed_step,
         step_count=group.step_count if group else None,
         seconds_left=group.get_remaining_seconds(now) if group else None,
         checkpoint_interval_seconds=intervals.checkpoint_seconds if intervals else None,

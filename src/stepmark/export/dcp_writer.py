@@ -2,6 +2,7 @@
 
 import io
 import pickle
+from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
@@ -66,7 +67,7 @@ class _DcpWriter:
         for index, value in self._list_items(rank, state):
             start = file.tell()
             try:
-                torch.save(value, file)
+                torch.save(_strip_tuple_types(value), file)
             except (pickle.PicklingError, AttributeError, TypeError) as error:
                 raise UsageError(f"cannot export key {index.fqn!r}: {error}") from None
             locations[index] = start, file.tell() - start
@@ -138,6 +139,16 @@ class _DcpWriter:
         # `torch.save` writes the whole storage of a view.
         copy = tensor.detach().clone(memory_format=torch.contiguous_format)
         return MetadataIndex(key, offsets), copy
+
+
+def _strip_tuple_types(value: Any) -> Any:
+    """The export must load without the job's namedtuple classes. It changes containers in place."""
+    if isinstance(value, tuple) and not isinstance(value, torch.Size):
+        return tuple(map(_strip_tuple_types, value))
+    if isinstance(value, dict | list | deque):
+        for key in list(value) if isinstance(value, dict) else range(len(value)):
+            value[key] = _strip_tuple_types(value[key])
+    return value
 
 
 def _flatten_state(state: Any) -> tuple[dict[str, Any], dict[str, Any]]:

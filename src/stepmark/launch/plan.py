@@ -21,7 +21,7 @@ from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.launch.colocation import register_failure_domain
-from stepmark.parts.archive import read_archive_record
+from stepmark.parts.archive import read_import_record
 from stepmark.parts.external_directory import check_local_destination, normalize_url
 from stepmark.protocol.address_file import write_addresses
 from stepmark.protocol.config import (
@@ -228,7 +228,7 @@ def plan_local_cluster(
     tls: TlsFiles | None = None,
 ) -> LaunchPlan:
     if job.target and job.archive_url and not (run_dir / CREATED_NAME).exists():
-        read_archive_record(job.archive_url, job.archive_step)
+        read_import_record(job.archive_url, job.archive_step)
         _check_branch_archive(job)
     run_dir = _lock_run_directory(resources, run_dir, job, is_local=True)
     lease = _acquire_lease(resources, run_dir)

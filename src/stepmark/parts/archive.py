@@ -7,7 +7,6 @@ archives itself adds the CopyId to each name, and readers use the record with th
 
 import re
 from collections.abc import Callable, Collection, Iterable, Mapping
-from contextlib import suppress
 from itertools import islice
 from typing import NamedTuple
 
@@ -30,6 +29,7 @@ _NAME_PATTERN = re.compile(
     rf"({RECORD_NAME}|{WRITER_NAME}|[0-9a-f]{{16,}})\.(\d+)-(\d+)-(\d+)-(\d+)(-\d+)?", re.ASCII
 )
 _LOG_PATTERN = re.compile(r"logs(?:\.(\d+))?\.jsonl", re.ASCII)
+_ROLLBACK_PATTERN = re.compile(r"rollback\.(\d+)-(\d+)-(\d+)", re.ASCII)
 _SUFFIX_PATTERN = re.compile(r"(\.\d+(-\d+){3,4})?", re.ASCII)
 
 
@@ -74,6 +74,24 @@ def list_log_names(names: Iterable[str]) -> list[str]:
     return [match[0] for match in sorted(matches, key=lambda match: int(match[1] or 0))]
 
 
+def format_rollback_note(record: ControlRecord) -> str:
+    """Return the name of the file that tells an archive of record's last rollback."""
+    sequence, step = record.archive.rollbacks[-1]
+    return f"rollback.{record.job_id}-{sequence}-{step}"
+
+
+def list_rollback_notes(
+    names: Iterable[str], record: ControlRecord | None = None
+) -> dict[str, int]:
+    """Return the target step of each note; with record, only of the rollbacks that followed it."""
+    return {
+        match[0]: int(match[3])
+        for match in filter(None, map(_ROLLBACK_PATTERN.fullmatch, names))
+        if not record
+        or (int(match[1]) == record.job_id and int(match[2]) >= record.version.sequence)
+    }
+
+
 def get_file_name(stored: StoredObject) -> str:
     return stored.digest.hex() + stored.archive_suffix
 
@@ -99,9 +117,22 @@ class Archive:
         for _ in range(MAX_LISTING_ATTEMPTS):  # The job may replace it during or after a listing.
             sizes = self.directory.list_sizes()
             for copy_id in list_copy_ids(sizes, RECORD_NAME)[-1:]:
-                with suppress(FileNotFoundError):
+                try:
                     return self.read_record(copy_id, sizes)
+                except FileNotFoundError:
+                    pass
+                except CorruptionError:  # An overwrite keeps the name, and may change the size.
+                    name = RECORD_NAME + copy_id.format_suffix()
+                    if self.directory.list_sizes().get(name) == sizes[name]:
+                        raise
         raise UsageError(f"{url} is not a complete archive: it has no {RECORD_NAME} file")
+
+    def describe_rollback(self, record: ControlRecord) -> str:
+        """Return an empty string unless the job has since discarded record's newest checkpoint."""
+        steps = list_rollback_notes(self.directory.list_sizes(), record).values()
+        if (step := min(steps, default=None)) is None or step >= record.get_committed_step():
+            return ""
+        return f"the job was rolled back to step {step} after its last copy"
 
     def read_record(self, copy_id: CopyId, sizes: Mapping[str, int]) -> ControlRecord:
         name = RECORD_NAME + copy_id.format_suffix()
@@ -228,6 +259,21 @@ def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
                 return record
     except OSError as error:
         raise StepmarkError(f"cannot read the archive {url}: {error}") from error
+
+
+def read_import_record(url: str, step: int | None) -> ControlRecord:
+    """Like read_archive_record, but a step that its job has discarded must be chosen explicitly."""
+    record = read_archive_record(url, step)
+    try:
+        rollback = step is None and open_archive(url).describe_rollback(record)
+    except OSError as error:
+        raise StepmarkError(f"cannot read the archive {url}: {error}") from error
+    if rollback:
+        raise UsageError(
+            f"{rollback} to {url}, which has step {record.get_committed_step()}; choose one of "
+            "the steps that `stepmark checkpoints --archive` lists with --from-step"
+        )
+    return record
 
 
 def read_archive_object(

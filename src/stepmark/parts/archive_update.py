@@ -28,6 +28,7 @@ from stepmark.parts.archive import (
     get_file_name,
     get_object_name,
     list_copy_ids,
+    list_rollback_notes,
     parse_copy_id,
 )
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, Chunk, ExternalDirectory
@@ -161,6 +162,7 @@ class ArchiveUpdate:
             self._delete_files([RECORD_NAME + self._id.format_suffix()])
         self._check_not_fenced(sizes)
         obsolete = self._list_older_files(sizes, RECORD_NAME)
+        obsolete += list_rollback_notes(sizes).keys() - list_rollback_notes(sizes, record).keys()
         for name in sorted(files.keys() - set(map(get_file_name, record.iterate_objects()))):
             if self._may_prune(name):
                 obsolete.append(f"{OBJECT_DIRECTORY}/{name}")
@@ -241,7 +243,9 @@ class ArchiveUpdate:
         newest = base.get_newest_checkpoint()
         for sequence, step in state.rollbacks:
             if sequence >= base.version.sequence:
-                base = base.truncate_history(step)
+                outputs, base = base.outputs, base.truncate_history(step)
+                if (output_sizes := state.rollback_output_sizes.get(sequence)) is not None:
+                    base = base.replace_index(outputs=_truncate_outputs(outputs, output_sizes))
         return ids[-1], base, newest.unix_time if newest and newest not in base.checkpoints else 0.0
 
     def _check_published(self, sequence: int, state: ArchiveState) -> None:
@@ -317,6 +321,12 @@ def _replace_files(checkpoint: Checkpoint, suffixes: Mapping[str, str]) -> Check
     return record.replace_objects(replacements).checkpoints[0]
 
 
+def _truncate_outputs(
+    outputs: Mapping[int, tuple[OutputSegment, ...]], sizes: tuple[int, ...]
+) -> dict[int, tuple[OutputSegment, ...]]:
+    return {r: truncate_output(s, sizes[r]) for r, s in outputs.items() if r < len(sizes)}
+
+
 def _merge_records(base: ControlRecord, addition: ControlRecord) -> ControlRecord:
     (added,) = addition.checkpoints
     by_step = {checkpoint.step: checkpoint for checkpoint in base.checkpoints}
@@ -328,6 +338,7 @@ def _merge_records(base: ControlRecord, addition: ControlRecord) -> ControlRecor
     for rank, segments in addition.outputs.items():
         if sum(s.size for s in outputs.get(rank, ())) <= added.get_output_size(rank):
             outputs[rank] = truncate_output(outputs.get(rank, ()), segments[0].offset) + segments
+    outputs = _truncate_outputs(outputs, kept[-1].output_sizes)  # It may precede a rollback.
     for rank, size in enumerate(kept[-1].output_sizes):
         if sum(segment.size for segment in outputs.get(rank, ())) != size:
             raise CorruptionError(f"the archived output of rank {rank} changed during the copy")

@@ -24,6 +24,11 @@ def encode_envelope(value: object) -> bytes:
     return content + xxhash.xxh3_64_digest(content)
 
 
+def has_earlier_format(data: bytes) -> bool:
+    is_envelope = len(data) >= _PREFIX.size and data.startswith(MAGIC)
+    return is_envelope and _PREFIX.unpack_from(data)[1] < FORMAT_VERSION
+
+
 def decode_envelope(data: bytes, value_type: type[ValueT]) -> ValueT:
     """Decode data, which may have trailing padding."""
     if len(data) < _PREFIX.size or not data.startswith(MAGIC):

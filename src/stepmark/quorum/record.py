@@ -338,6 +338,8 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
     """Objects that the record has retired, and that stay on disk while the copy reads them."""
     confirmed_urls: tuple[str, ...] = ()
     """The --archive of each launch that has committed a step since the last of rollbacks."""
+    rollback_output_sizes: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    """By the sequence of each recent rollback, those of its target, which an archive may lack."""
 
     def __post_init__(self) -> None:
         """Format version 3 shows only that some record was written. A rollback may clear step."""

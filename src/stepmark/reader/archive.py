@@ -27,6 +27,8 @@ class ArchiveJob(Job):
         newest = find_checkpoint(record, None)
         state = ArchiveState(self._archive.directory.url, newest.step, newest.unix_time)
         status = create_stored_status(record.replace_index(archive=state))
+        if rollback := self._archive.describe_rollback(record):
+            return replace(status, message=rollback)
         if status.state == "interrupted":
             return replace(status, message="the job had not ended at the archived step")
         return status

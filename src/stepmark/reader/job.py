@@ -416,10 +416,9 @@ class Job:
             message = f"step {accepted_step} may also be committed; resume the job to find out"
         if not is_running and (holder := find_remote_holder(run_dir)):
             state, message = "running", f"on host {holder.host}"
-        is_importing = not all(stored.holders for stored in record.iterate_objects())
-        return replace(
-            status, state=state, message=message, committed_step=0 if is_importing else step
-        )
+        if not all(stored.holders for stored in record.iterate_objects()):  # It is importing.
+            status = replace(status, step=0, committed_step=0)
+        return replace(status, state=state, message=message)
 
     def _raise_unreachable(self) -> NoReturn:
         # If the job has accepted the token, a host that rejects it may belong to another job.

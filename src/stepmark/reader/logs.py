@@ -67,12 +67,15 @@ def archive_logs(logs: SortedLogs, directory: ExternalDirectory, name: str) -> N
 def _collect_archived_logs(
     directory: ExternalDirectory, name: str, rank: int | None, logs: SortedLogs
 ) -> None:
-    size, rest = directory.list_sizes().get(name, 0), b""
-    for start in range(0, size, MAX_FILE_BYTES):
-        buffer = memoryview(bytearray(min(MAX_FILE_BYTES, size - start)))
-        data = rest + buffer[: directory.read_into(name, buffer, start)]
-        lines, _, rest = data.rpartition(b"\n")
-        logs.add_lines(lines, rank)
+    """A concurrent copy only adds entries, so its file is read again. logs drops repetitions."""
+    size = 0
+    while size != (size := directory.list_sizes().get(name, 0)):
+        rest = b""
+        for start in range(0, size, MAX_FILE_BYTES):
+            buffer = memoryview(bytearray(min(MAX_FILE_BYTES, size - start)))
+            data = rest + buffer[: directory.read_into(name, buffer, start)]
+            lines, _, rest = data.rpartition(b"\n")
+            logs.add_lines(lines, rank)
 
 
 def _request_logs(

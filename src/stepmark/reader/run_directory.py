@@ -121,6 +121,11 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
         ) from None
 
 
+def is_original_directory(run_dir: Path) -> bool:
+    """False for a copy, until a command has been launched in it."""
+    return read_launch_info(run_dir).directory_inode in (None, run_dir.stat().st_ino)
+
+
 def is_running_on_this_host(run_dir: Path, info: LaunchInfo) -> bool:
     is_alive = read_start_ticks(info.pid) == info.start_ticks
     is_original = info.directory_inode in (None, run_dir.stat().st_ino)

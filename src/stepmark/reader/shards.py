@@ -1,6 +1,7 @@
 """Merges the ranks' DTensor shards and ZeRO partitions, without a process group."""
 
 import itertools
+import operator
 import sys
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
@@ -48,7 +49,9 @@ def replace_shards(path: str, value: Any, replace: Callable[[str, Any], Any]) ->
     ):
         return replace(path, value)
     if isinstance(value, tuple):
-        return tuple.__new__(type(value), replace_shards(path, list(value), replace))
+        items = replace_shards(path, list(value), replace)
+        is_same = all(map(operator.is_, items, value))  # torch.Size cannot be built this way.
+        return value if is_same else tuple.__new__(type(value), items)
     if isinstance(value, dict | list | deque):
         for key in list(value) if isinstance(value, dict) else range(len(value)):
             value[key] = replace_shards(join_path(path, key), value[key], replace)

@@ -25,20 +25,24 @@ def create_backup(
     if not backup_dir.exists():
         partial_dir = staging_dir / "backup"
         shutil.rmtree(partial_dir, ignore_errors=True)
-        partial_dir.mkdir(mode=0o700)
-        for name in (STATE_FILE, COMMITTED_FILE, MANIFEST_DIRECTORY, "fragments"):
-            if (data_dir / name).is_dir():
-                shutil.copytree(data_dir / name, partial_dir / name, copy_function=_link_file)
-                sync_directory(partial_dir / name)
-            elif (data_dir / name).exists():
-                _link_file(str(data_dir / name), str(partial_dir / name))
-        sync_directory(partial_dir)
+        link_node_files(data_dir, partial_dir)
         partial_dir.rename(backup_dir)
     sync_directory(data_dir)
     for path in data_dir.glob(f"{_LATE_PREFIX}*") if is_late else ():
         if path != backup_dir:  # After a crash, no part of it may remain under its name.
             shutil.rmtree(path.rename(staging_dir / path.name), ignore_errors=True)
     return backup_dir
+
+
+def link_node_files(data_dir: Path, new_dir: Path) -> None:
+    new_dir.mkdir(mode=0o700)
+    for name in (STATE_FILE, COMMITTED_FILE, MANIFEST_DIRECTORY, "fragments"):
+        if (data_dir / name).is_dir():
+            shutil.copytree(data_dir / name, new_dir / name, copy_function=_link_file)
+            sync_directory(new_dir / name)
+        elif (data_dir / name).exists():
+            _link_file(str(data_dir / name), str(new_dir / name))
+    sync_directory(new_dir)
 
 
 def _link_file(source: str, target: str) -> None:

@@ -315,3 +315,14 @@ def test_file_that_the_store_cannot_read_is_not_intact_unless_the_whole_store_fa
     failing_prefix = ""
     with pytest.raises(PermissionError, match="cannot read writer"):
         update.is_intact(stored)
+
+
+def test_reader_follows_an_overwrite_that_lengthens_the_record(directory):
+    def overwrite_and_read(*arguments):
+        del directory.read_into
+        write_command_record(directory, ArchiveState(version_vector=VERSION_VECTOR))
+        return directory.read_into(*arguments)
+
+    write_command_record(directory, ArchiveState())
+    directory.read_into = overwrite_and_read
+    assert Archive(directory).read_newest_record().archive.version_vector == VERSION_VECTOR

@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 
+import stepmark
 from stepmark.errors import StepmarkError
 from stepmark.parts.archive import read_archive_record
 from stepmark.reader.job import Job
@@ -171,3 +172,38 @@ def test_report_shows_a_rollback(directory):
     run_command("rollback", "--dir", "run", "--step", step)
     for location in (["--dir", "run"], ["--events", "run/events.jsonl"]):
         assert read_report_summary(directory, *location) == ("stopped", str(step))
+
+
+def test_repeated_stop_at_the_last_step_leaves_the_job_finished(directory):
+    run_command(*f"{RUN} 1 --dir run --archive archive --stop-at-step 30 {ARGUMENTS}".split())
+    for location in (["--dir", "run"], ["--archive", "archive"]):
+        assert read_command_output("status", *location).startswith(b"finished")
+
+
+def test_stop_at_the_imported_step_completes_the_import(directory):
+    command = f"{RUN} 1 --dir new --from-archive archive --stop-at-step 30 {ARGUMENTS}"
+    assert run_command(*command.split(), check=False).returncode == 75
+    assert stepmark.load_state("new")["step_count"] == 30
+
+
+def test_import_of_a_discarded_step_needs_from_step(directory):
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    expected_tree = read_tree(directory / "archive")
+    run_command("rollback", "--dir", shutil.copytree("run", "copy"), "--step", step)
+    assert read_tree(directory / "archive") == expected_tree
+    run_command("pin", "--dir", "run", "--step", step)  # The fixture's directory is a copy too.
+    run_command("rollback", "--dir", "run", "--step", step)
+    assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
+    with pytest.raises(StepmarkError, match=f"rolled back to step {step}.*--from-step"):
+        read_command_output(*f"{RUN} 1 --dir new --from-archive archive {ARGUMENTS}".split())
+    run_command(*f"{RUN} 1 --dir new --from-archive archive --from-step 30 {ARGUMENTS}".split())
+    run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
+    assert read_archive_record("archive").finished and not list(directory.glob("archive/rollback*"))
+
+
+def test_stop_during_an_import_succeeds(directory, cluster):
+    options = {"workers": 1, "storage_nodes": 3, "upload_mb_per_second": 0.05}
+    cluster.start(TARGET, 30, ".", **options, from_archive="archive")
+    cluster.wait_for_status(lambda status: "importing" in status.message)
+    assert b"committed 0" in run_command("stop", "--dir", cluster.run_dir).stdout
+    cluster.wait(75)

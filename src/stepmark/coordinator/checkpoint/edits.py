@@ -10,6 +10,8 @@ from stepmark.quorum.record import ControlRecord
 EDIT_ACTIONS = ("pin", "unpin", "rollback")
 MAX_RECORDED_EDITS = 32
 """A command finds its edit in the record unless this many follow within one of its polls."""
+MAX_RECORDED_ROLLBACKS = 16
+"""For an older one, an archive keeps its output only up to one of its own checkpoints."""
 
 
 def apply_edit(record: ControlRecord, edit: Command) -> ControlRecord | None:
@@ -42,13 +44,15 @@ def _set_pin(record: ControlRecord, step: int, pinned: bool) -> ControlRecord:
 
 
 def _roll_back(record: ControlRecord, step: int) -> ControlRecord:
-    state = record.archive
+    state, truncated = record.archive, record.truncate_history(step)
+    sizes = [*state.rollback_output_sizes.items()][1 - MAX_RECORDED_ROLLBACKS :]
+    sizes.append((record.version.sequence, truncated.checkpoints[-1].output_sizes))
     state = replace(
         state,
         step=None if (state.step or 0) > step else state.step,
         elapsed_seconds=-math.inf,
         rollbacks=(*state.rollbacks, (record.version.sequence, step)),
         confirmed_urls=(),
+        rollback_output_sizes=dict(sizes),
     )
-    record = record.truncate_history(step)
-    return record.replace_index(archive=state)
+    return truncated.replace_index(archive=state)
