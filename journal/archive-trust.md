@@ -45,3 +45,7 @@ An untrusted resume parses the structure twice. The three PyTorch examples resum
 ## Limit
 
 The archive still decides every value in `state`, and the job's own code acts on those.
+
+No fix is possible without a secret that the store's writers lack. A resume needs only the URL, so every check that it can make, a writer can make pass.
+A signature would need a key option on each command, SHA-256 digests of all objects, and a rule for unsigned archives. That is a feature, and is not built.
+`test_archive_that_was_changed_with_valid_checksums_is_refused` is an expected failure.

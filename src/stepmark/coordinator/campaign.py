@@ -71,6 +71,9 @@ class Campaign:
         self._clock = clock
         self._archived = archived
         self._archive_error = archive_error
+        self._archive_read_time: float | None = None
+        self.needs_archive_read = False
+        """The job could be created, but the archive's own job may have written to it since."""
         self._copied_disks = CopiedDisks(proposer, config.failure_timeout)
         self._may_create = config.create
         self._start_time: float | None = None
@@ -108,6 +111,11 @@ class Campaign:
         """Another coordinator has committed since this one started, so both consents are spent."""
         self._may_create = False
         self._proposer.expire_bare_majority()
+
+    def set_archive(self, now: float, archived: ControlRecord | None, error: str) -> None:
+        """Call it with the result of a read that has started since needs_archive_read."""
+        self._archived, self._archive_error = archived or self._archived, error
+        self._archive_read_time, self.needs_archive_read = now, False
 
     def may_create_job(self) -> bool:
         return self._may_create and self._priority == 0 and not self._registry.job_id
@@ -306,6 +314,8 @@ class Campaign:
             wait_seconds = ANNOUNCEMENT_TIMEOUTS * config.failure_timeout
             if self._info.coordinator_address and now < self._registry.start_time + wait_seconds:
                 self.message = "checking that no job exists"
+            elif self._priority == 0 and self._is_archive_stale(now):
+                self.message, self.needs_archive_read = "reading the archive", True
             elif self._priority == 0:
                 record = self._create_record(founders)
                 self._proposer.set_initial_record(record)
@@ -337,6 +347,11 @@ class Campaign:
             f"{problem}: their data is lost, "
             "or this is a new job on many machines, which needs --create"
         )
+
+    def _is_archive_stale(self, now: float) -> bool:
+        read_time = self._archive_read_time
+        is_fresh = read_time is not None and now - read_time < self._config.failure_timeout
+        return self._archived is not None and not is_fresh
 
     def _create_record(self, nodes: LiveNodes) -> ControlRecord:
         record = ControlRecord(

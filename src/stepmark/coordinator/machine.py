@@ -220,6 +220,12 @@ class CoordinatorMachine:
             and not group.has_failure()
         )
 
+    def needs_archive_read(self) -> bool:
+        return self._campaign.needs_archive_read
+
+    def set_archive(self, now: float, archived: ControlRecord | None, error: str) -> None:
+        self._campaign.set_archive(now, archived, error)
+
     def create_report(self) -> CoordinatorReport:
         """Return the heartbeat for the other coordinators."""
         self._report_count += 1

@@ -17,9 +17,8 @@ from stepmark.coordinator.connections import MachineConnections
 from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.coordinator.spool import DiskSpool
-from stepmark.errors import StepmarkError
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.config import EVENT_LOG_NAME, NodeConfig
+from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig, NodeConfig
 from stepmark.protocol.control import (
     Command,
     CoordinatorList,
@@ -31,6 +30,7 @@ from stepmark.protocol.control import (
 from stepmark.protocol.logs import MAX_EVENT_LOG_BYTES, append_to_log
 from stepmark.protocol.relay import MachineReport, StorageReply
 from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ControlRecord
 from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 
 ADVANCE_GAP_FACTOR = 3
@@ -65,20 +65,27 @@ def choose_tick_delays(
     return min(0.05, ADVANCE_GAP_FACTOR * duration_seconds), timeout
 
 
+def _read_import_source(job: JobConfig) -> tuple[ControlRecord | None, str]:
+    """Return the record that a new job starts from, or why its archive cannot be read."""
+    if not (job.create and job.archive_url):
+        return None, ""
+    from stepmark.parts.archive import read_import_record  # Slow to import.
+
+    try:
+        return read_import_record(job.archive_url, job.archive_step), ""
+    except Exception as error:  # Backends share no base class.
+        return None, str(error) or repr(error)
+
+
 class CoordinatorNode:
     def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
         self._config = config
         self._tasks = tasks
         Path(config.data_dir).mkdir(parents=True, exist_ok=True)
-        archived, archive_error = None, ""
-        if config.job.create and config.job.archive_url:
-            from stepmark.parts.archive import read_import_record  # Slow to import.
-
-            try:
-                archived = read_import_record(config.job.archive_url, config.job.archive_step)
-            except StepmarkError as error:
-                archive_error = str(error)
-                logger.warning("this machine can only join a job that exists: %s", error)
+        archived, archive_error = _read_import_source(config.job)
+        if archive_error:
+            logger.warning("this machine can only join a job that exists: %s", archive_error)
+        self._is_reading_archive = False
         self._machine = CoordinatorMachine(
             info,
             config.job,
@@ -163,7 +170,24 @@ class CoordinatorNode:
             if time.monotonic() < deadline:
                 loop.call_soon_threadsafe(self._machine.context.launch.set_archive_owner, owner)
 
+    def _refresh_archive(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Its owner must be as new as its record, or the job would not match it."""
+
+        def apply_result(archived: ControlRecord | None, error: str) -> None:
+            self._machine.set_archive(time.monotonic(), archived, error)
+            self._is_reading_archive = False
+            self._wake.set()
+
+        result = _read_import_source(self._config.job)
+        loop.call_soon_threadsafe(self._machine.context.launch.set_archive_owner, None)
+        loop.call_soon_threadsafe(apply_result, *result)
+        if url := self._config.job.archive_destination:
+            self._read_archive_owner(url, loop)
+
     def _handle_tick(self, now: float) -> None:
+        if self._machine.needs_archive_read() and not self._is_reading_archive:
+            self._is_reading_archive, loop = True, asyncio.get_running_loop()
+            threading.Thread(target=self._refresh_archive, args=(loop,), daemon=True).start()
         self._machine.context.clock.set_offset(time.time() - now)
         self._polled_status = None
         for action in self._connections.handle_tick(now):

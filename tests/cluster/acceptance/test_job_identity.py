@@ -1,6 +1,7 @@
 """Jobs that share a token and addresses stay apart, on real processes."""
 
 import json
+import os
 import shutil
 import signal
 from contextlib import suppress
@@ -226,3 +227,24 @@ def test_only_the_creation_needs_the_archive(machines):
     shutil.rmtree(get_directory(machines, 0))
     machines.start([0], *options, "--checkpoint-steps", 2, workers=1)
     machines.wait_for_status(lambda status: status["has_quorum"] and len(status["nodes"]) == 9)
+
+
+def test_job_is_created_from_the_archive_as_it_is_once_all_machines_are_up(machines):
+    archive = machines.root / "archive"
+
+    def run_source_job(stop_step):
+        options = ("--workers", 1, "--storage-nodes", 3, "--stop-at-step", stop_step)
+        location = ("--dir", machines.root / "source", "--archive", archive)
+        command = ("run", f"{JOB_DIRECTORY}/jobs.py:train", *options, *location)
+        result = run_command(*command, check=False, env=os.environ | machines.environment)
+        assert result.returncode == 75, result.stderr.decode()
+
+    run_source_job(5)
+    options = ("--from-archive", archive, "--archive", archive)
+    machines.start([0], *options, workers=1)
+    wait_until(lambda: "waiting for storage" in machines.read_logs(), machines.read_logs)
+    run_source_job(10)
+    machines.start([1, 2], *options, workers=1)
+    machines.wait(0)
+    lines = (get_directory(machines, 0) / "events.jsonl").read_text().splitlines()
+    assert next(e["step"] for e in map(json.loads, lines) if e["event"] == "assignment") == 10

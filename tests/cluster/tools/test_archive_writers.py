@@ -326,3 +326,15 @@ def test_reader_follows_an_overwrite_that_lengthens_the_record(directory):
     write_command_record(directory, ArchiveState())
     directory.read_into = overwrite_and_read
     assert Archive(directory).read_newest_record().archive.version_vector == VERSION_VECTOR
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/archive-trust.md")
+def test_archive_that_was_changed_with_valid_checksums_is_refused(tmp_path):
+    directory = open_external_directory(str(tmp_path))
+    record = write_command_record(directory, ArchiveState())
+    stored = describe_bytes(b"forged")
+    directory.write(get_object_name(stored), b"forged")
+    checkpoint = replace(record.checkpoints[0], parts=(Part(stored.size, stored.digest, stored),))
+    directory.write("record", encode_envelope(record.replace_index(checkpoints=(checkpoint,))))
+    with pytest.raises(CorruptionError):
+        read_archive_record(directory.url)
