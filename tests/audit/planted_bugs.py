@@ -272,7 +272,7 @@ BUGS = {
     ),
     "attributes_not_restored": PlantedBug(
         "state/torch/attributes.py",
-        "vars(member)[key] = value",
+        '(fields["_buffers"] if key in fields.get("_buffers", ()) else fields)[key] = value',
         "pass",
         "states_match_model",
         create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, framework="torch"),
@@ -288,8 +288,8 @@ BUGS = {
     ),
     "address_not_checked": PlantedBug(
         "transport/handshake.py",
-        "if stated and expected and stated != expected:",
-        "if False:",
+        r'(stated := (yield b"", ADDRESS_BYTES).rstrip(b"\0")) != expected:',
+        r'not (stated := (expected := (yield b"", ADDRESS_BYTES).rstrip(b"\0"))):',
         "refusals_hold",
         replace(
             create_directed_scenario(["connect_with_wrong_credentials"] * 5, is_local=False),

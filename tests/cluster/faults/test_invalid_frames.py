@@ -24,7 +24,13 @@ from stepmark.quorum.messages import (
 from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, Version
 from stepmark.reader.run_directory import read_launch_info
 from stepmark.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frame
-from stepmark.transport.handshake import MAGIC, PLAIN_MODE, AuthenticationError, Credentials
+from stepmark.transport.handshake import (
+    ADDRESS_BYTES,
+    MAGIC,
+    PLAIN_MODE,
+    AuthenticationError,
+    Credentials,
+)
 from stepmark.transport.sockets import connect, receive_exactly, receive_message, send_message
 from tests.cluster.harness import TIMEOUT_SECONDS
 
@@ -68,11 +74,10 @@ def test_every_port_refuses_unauthenticated_and_malformed_frames(scenario, nodes
         for data, reply_size in [
             (rng.randbytes(4096), 0),
             (request * 4, 0),
-            (MAGIC + PLAIN_MODE + bytes(16 + 32) + request, 81),
+            (MAGIC + PLAIN_MODE + rng.randbytes(80) + request, len(MAGIC) + 1 + ADDRESS_BYTES),
         ]:
             reply = send_until_closed(socket.create_connection(node.address, TIMEOUT_SECONDS), data)
             assert len(reply) <= reply_size
-            assert not any(reply[49:])  # After the challenge, a refusal and never a proof.
         for identity in (("the token of another job", "default"), (token, "other")):
             credentials = Credentials(*identity, is_network_trusted=True)
             with pytest.raises(AuthenticationError, match="different job token"):
