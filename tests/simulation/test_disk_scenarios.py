@@ -215,7 +215,9 @@ def test_fragments_go_to_the_other_nodes_in_the_racks_of_full_disks(monkeypatch)
 @pytest.mark.parametrize("spare_count", [1, 2])
 def test_repair_moves_away_from_a_spare_that_cannot_do_it(spare_count, fault):
     cluster = start_idle_cluster(storage_nodes=6, spares=spare_count)
-    disk = find_spare(cluster).host.disk
+    host = find_spare(cluster).host
+    cluster.crash_node(host.processes["witness"])  # A disk_error would exclude the spare at once.
+    disk = host.disk
     disk.is_full, disk.is_hung = fault == "fails", fault == "hangs"
     cluster.destroy_host(cluster.list_hosts("storage")[0])
     wait_until_repaired(cluster)

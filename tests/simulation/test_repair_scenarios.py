@@ -4,6 +4,7 @@ import pytest
 
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.protocol.control import Command
+from stepmark.quorum import tolerance
 from tests.simulation.agent_node import AgentNode
 from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import FAILURE_TIMEOUT
@@ -19,6 +20,7 @@ from tests.simulation.scenario_steps import (
     start_cluster,
     start_without_checkpoints,
 )
+from tests.simulation.storage_node import StorageNode
 
 SILENCE_SECONDS = (1 + ABSENCE_TIMEOUTS) * FAILURE_TIMEOUT
 
@@ -156,6 +158,46 @@ def test_repair_outlasts_generations_that_are_shorter_than_one_rewrite(phase):
     assert len(cluster.list_events("generation")) >= 8
     assert has_full_redundancy(cluster) and not cluster.list_events("rewrite_failed")
     cluster.run_until(lambda: not cluster.checker.newest.index.open_rewrites, FAILURE_TIMEOUT)
+
+
+def test_objects_are_widened_if_no_checkpoint_fits_after_a_node_has_returned(monkeypatch):
+    monkeypatch.setattr(tolerance, "MINIMUM_FRAGMENT_BYTES", 1)
+    write_fragment = StorageNode.write_fragment
+
+    def write_within_capacity(node, fragment, content):
+        """Three checkpoints of 3+2 take 3 parts' size on each disk, and two of 2+2 take 3 too."""
+        parts = [f for f in (*node.disk.fragments, fragment) if f.key.kind == "part"]
+        node.disk.is_full = sum(1 / each.data_count for each in parts) > 3.5
+        error = write_fragment(node, fragment, content)
+        node.disk.is_full = False
+        return error
+
+    monkeypatch.setattr(StorageNode, "write_fragment", write_within_capacity)
+    cluster = start_cluster(workers=3, spares=1, storage_nodes=5, step_count=300, has_deltas=False)
+    cluster.cut_power(host := cluster.list_hosts("storage")[0])
+    cluster.run_for(3 * LONG_WAIT_SECONDS)
+    assert {s.data_count for s in cluster.checker.newest.checkpoints[-1].list_objects()} == {2}
+    cluster.start(host)
+    cluster.run_to_end()
+
+
+def test_spare_with_a_hung_disk_gets_neither_a_rank_nor_a_repair():
+    cluster = start_cluster(
+        storage_nodes=6, spares=4, coordinators=1, colocated=True, step_count=200
+    )
+    ranked = [find_agent(cluster, rank).host for rank in range(2)]
+    hung = next(host for host in cluster.hosts if host not in ranked)
+    hung.disk.is_hung = True
+    cluster.run_until(
+        lambda: any(n.disk_error for n in cluster.find_leader().get_status(True).nodes)
+    )
+    cluster.destroy_host(next(host for host in ranked if "coordinator" not in host.roles))
+    agent = hung.processes["agent"]
+    assert not cluster.loop.run_until(
+        lambda: agent.machine.directive.assignment or agent.machine.directive.rewrite,
+        LONG_WAIT_SECONDS,
+    )
+    assert len(cluster.list_events("running")) == 2
 
 
 def test_stop_cancels_the_repairs():

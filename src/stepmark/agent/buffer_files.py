@@ -90,6 +90,10 @@ class BufferFiles:
         self.lost_indexes.append(index)
         return False
 
+    def call_with_timeout(self, function: Callable[[], None], transfer: Transfer) -> None:
+        """Run another use of the disk. Raises OSError if it hangs, and TransferError."""
+        self._wait_for_call(self._submit(function), transfer)
+
     def clear_file(self, index: int) -> None:
         if self._descriptors:
             with suppress(OSError):

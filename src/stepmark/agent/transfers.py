@@ -144,7 +144,8 @@ class Transfers:
         while not transfer.cancelled.is_set():
             workspace = BufferWorkspace(parity_buffer)
             if is_bounded and not self.files.error:
-                workspace = BoundedWorkspace(parity_buffer, part.size, Spool(self._data_dir))
+                call = partial(self.files.call_with_timeout, transfer=transfer)
+                workspace = BoundedWorkspace(parity_buffer, part.size, Spool(self._data_dir), call)
             try:
                 digests = download_part(self.source, part, buffer, transfer, workspace, contents)
             except CorruptionError as error:

@@ -3,6 +3,7 @@
 import mmap
 import os
 import tempfile
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -52,17 +53,26 @@ class Spool(Workspace):
 
 
 class BoundedWorkspace(BufferWorkspace):
-    """Receives the parity beyond PARITY_FRACTION of the part in a spool, if the disk has room."""
+    """Receives the parity beyond PARITY_FRACTION of the part in a spool, if the disk allows."""
 
-    def __init__(self, buffer: SharedBuffer, part_size: int, spool: Spool) -> None:
+    def __init__(
+        self,
+        buffer: SharedBuffer,
+        part_size: int,
+        spool: Spool,
+        call_with_timeout: Callable[[Callable[[], None]], None],
+    ) -> None:
         super().__init__(buffer)
         self._limit = PARITY_FRACTION * part_size + RESIDENT_BYTES
         self._spool = spool
+        self._call_with_timeout = call_with_timeout
 
     def get_parity_buffer(self, index: int, size: int) -> memoryview:
         if (index + 1) * size > self._limit:
+            views: list[memoryview] = []
             with suppress(OSError):
-                return self._spool.allocate_buffer(size)
+                self._call_with_timeout(lambda: views.append(self._spool.allocate_buffer(size)))
+                return views[0]
         return super().get_parity_buffer(index, size)
 
     def count_access(self, size: int) -> None:

@@ -309,7 +309,10 @@ class Leader:
                     r for r in group.reports if (r.info.machine, r.info.launch_id) in launchers
                 ]
                 group.checkpoints.replace_upload(now, leaving, self.storage)
-            group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
+            # Another attempt would take the space that the wider objects need.
+            is_widening = self.rewrites.plan.is_widening and not self.rewrites.last_error
+            can_store = self.storage.can_store() and not is_widening
+            group.advance_checkpoints(now, record, can_store, due, hold)
         return LeaderDecision.CONTINUE
 
     def _has_stale_resharding(self, group: RankGroup) -> bool:

@@ -14,6 +14,7 @@ from stepmark.coordinator.checkpoint.rewrites import RewriteLimits
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.group import RankGroup
+from stepmark.coordinator.scheduling.spares import list_faulty_machines
 
 MIN_PARALLEL_REWRITES = 2
 """So many objects are rewritten in place of a new checkpoint, also without spares."""
@@ -57,6 +58,7 @@ class RepairPolicy:
         idle = self._list_idle_agents(drains, group, list_spares, has_ended, are_agents_exiting)
         is_stepping = bool(group and group.is_running and not has_ended)
         ranks = self._list_rank_agents(group, drains, are_agents_exiting)
+        idle, ranks = self._omit_faulty_disks(idle, ranks)
         self.needs_checkpoint = is_stepping and (
             plan.weak_newest_count > max(MIN_PARALLEL_REWRITES, len(idle))
             or not plan.is_newest_repairable
@@ -83,7 +85,7 @@ class RepairPolicy:
                 limits = limits._replace(keep_priority=Priority.ENDANGERED_PIN)
         elif is_uploading:
             limits = limits._replace(start_priority=Priority.OUTPUT)
-        self.is_yielding = limits.start_priority < Priority.COMPACTION
+        self.is_yielding = limits.start_priority <= Priority.OUTPUT
         return limits
 
     def _list_idle_agents(
@@ -114,6 +116,18 @@ class RepairPolicy:
         if group is None or (are_agents_exiting and not drains.has_deadline):
             return []
         return [key for key in group.assignments if key in self._context.registry.agents]
+
+    def _omit_faulty_disks(self, idle: list[int], ranks: list[int]) -> tuple[list[int], list[int]]:
+        """A rewrite passes through a file on its agent's machine."""
+        registry = self._context.registry
+        if not (machines := list_faulty_machines(self._context)):
+            return idle, ranks
+        reports = {**registry.agents, **registry.repair_agents}
+        usable_idle, usable_ranks = (
+            [key for key in keys if reports[key].info.machine not in machines]
+            for keys in (idle, ranks)
+        )
+        return (usable_idle, usable_ranks) if usable_idle or usable_ranks else (idle, ranks)
 
     def _is_upload_expected(self, now: float, committer: Committer) -> bool:
         if now - (self._request_time or now) < self._context.config.failure_timeout:

@@ -1,6 +1,7 @@
 """Keeps a generation's StorageMap current, and rebuilds it only when its inputs change."""
 
 from stepmark.coordinator.checkpoint.candidates import SpareStorage
+from stepmark.coordinator.checkpoint.checkpoints import PERSISTENT_ABORT_COUNT
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.drains import DrainPlan
@@ -21,6 +22,7 @@ class StorageView:
         self._spare_inputs: tuple[object, ...] = ()
         self._committed_step: int | None = None
         self._abort_count_at_commit = 0
+        self._lacks_space = False
 
     def get_map(
         self, record: ControlRecord, group: RankGroup | None, drains: DrainPlan
@@ -30,6 +32,9 @@ class StorageView:
         weights = self._context.measurements.receiver_weights
         spares = self._get_spare_storage(record, group) if group and group.is_running else None
         abort_count = self._count_aborts_since_commit(record)
+        self._lacks_space = abort_count >= PERSISTENT_ABORT_COUNT and (
+            self._lacks_space or any(r.refuses_fragments for r in registry.storage.values())
+        )
         if record is not self._record:
             self._record, self._tolerance = record, get_tolerance(record)
         inputs = (
@@ -42,6 +47,7 @@ class StorageView:
             spares,
             weights,
             abort_count,
+            self._lacks_space,
         )
         if inputs != self._map_inputs:
             self._map_inputs = inputs
@@ -63,6 +69,7 @@ class StorageView:
                 self._tolerance.fragments_per_domain,
                 record.membership.holder_groups,
                 drains.signalled_nodes,
+                self._lacks_space,
             )
         return self._map
 

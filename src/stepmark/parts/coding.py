@@ -13,19 +13,8 @@ from typing import cast
 from pyeclib.ec_iface import ECDriver
 
 from stepmark.parts.blocks import BlockView
-from stepmark.quorum.tolerance import NARROW_DATA_COUNT
 
 CHUNK_BYTES = 32 << 10
-MINIMUM_FRAGMENT_BYTES = 256 << 10
-MINIMUM_WIDE_FRAGMENT_BYTES = 1 << 20
-"""Of a code with more than NARROW_DATA_COUNT data fragments, each of which is a file and a sync."""
-
-
-def choose_data_count(size: int, node_count: int, parity_count: int, maximum: int) -> int:
-    """Return the widest code that node_count nodes can hold; below 1 if none fits."""
-    narrow_count = min(NARROW_DATA_COUNT, size // MINIMUM_FRAGMENT_BYTES)
-    size_limit = max(1, narrow_count, size // MINIMUM_WIDE_FRAGMENT_BYTES)
-    return min(node_count - parity_count, maximum, size_limit)
 
 
 def compute_share_size(size: int, data_count: int) -> int:

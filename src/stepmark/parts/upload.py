@@ -8,7 +8,7 @@ import msgspec
 
 from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView
-from stepmark.parts.coding import ErasureCode, choose_data_count
+from stepmark.parts.coding import ErasureCode
 from stepmark.parts.gated_sender import GatedSender
 from stepmark.parts.messages import FragmentEnd, RefusedError, WriteFragment
 from stepmark.parts.streams import ROUND_BYTES, ObjectSender, Stream
@@ -16,6 +16,7 @@ from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import FragmentId, ObjectKey, StoredObject
+from stepmark.quorum.tolerance import choose_data_count
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import send_message

@@ -18,6 +18,9 @@ RETAINED_PARITY_COUNT = 2
 DATA_PER_PARITY = 4
 NARROW_DATA_COUNT = 8
 """A code has fewer data fragments only if the object is small or the nodes are few."""
+MINIMUM_FRAGMENT_BYTES = 256 << 10
+MINIMUM_WIDE_FRAGMENT_BYTES = 1 << 20
+"""Of a code with more than NARROW_DATA_COUNT data fragments, each of which is a file and a sync."""
 
 
 class Tolerance(NamedTuple):
@@ -46,6 +49,13 @@ def get_tolerance(record: ControlRecord) -> Tolerance:
 
 def get_default_data_count(parity_count: int) -> int:
     return max(NARROW_DATA_COUNT, DATA_PER_PARITY * parity_count)
+
+
+def choose_data_count(size: int, node_count: int, parity_count: int, maximum: int) -> int:
+    """Return the widest code that node_count nodes can hold; below 1 if none fits."""
+    narrow_count = min(NARROW_DATA_COUNT, size // MINIMUM_FRAGMENT_BYTES)
+    size_limit = max(1, narrow_count, size // MINIMUM_WIDE_FRAGMENT_BYTES)
+    return min(node_count - parity_count, maximum, size_limit)
 
 
 def choose_parity_count(domains: Iterable[str], requested_count: int | None = None) -> int:

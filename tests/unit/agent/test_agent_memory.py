@@ -2,6 +2,7 @@
 
 import os
 import re
+import threading
 from contextlib import closing
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from stepmark.agent.actions import StartRestore, StartRewrite
 from stepmark.agent.memory_reserve import CHUNK_BYTES, MemoryReserve
 from stepmark.agent.transfers import Transfers
-from stepmark.agent.workspaces import RESIDENT_BYTES
+from stepmark.agent.workspaces import RESIDENT_BYTES, Spool
 from stepmark.parts.archive import get_object_name, open_archive
 from stepmark.parts.download import download_object, matches_digest
 from stepmark.parts.shared_buffer import SharedBuffer
@@ -188,3 +189,18 @@ def test_reserve_is_resident_until_it_is_released():
     reserve.resize(0).result()
     assert held - before == pytest.approx(size, abs=CHUNK_BYTES / 2)
     assert held - read_status_bytes("RssAnon") == pytest.approx(size, abs=CHUNK_BYTES / 2)
+
+
+def test_bounded_restore_decodes_in_memory_if_the_disk_hangs(damaged, transfers, monkeypatch):
+    release, allocate_buffer, calls = threading.Event(), Spool.allocate_buffer, []
+
+    def hang(spool, size):
+        calls.append(size)
+        assert release.wait(10 * TIMEOUT_SECONDS)
+        return allocate_buffer(spool, size)
+
+    monkeypatch.setattr(Spool, "allocate_buffer", hang)
+    try:
+        assert restore_object(transfers, damaged, is_bounded=True) == (True, None) and calls
+    finally:
+        release.set()

@@ -6,9 +6,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, decode_bitmap, encode_bitmap
-from stepmark.parts.coding import CHUNK_BYTES, ErasureCode, choose_data_count
+from stepmark.parts.coding import CHUNK_BYTES, ErasureCode
 from stepmark.parts.extents import ExtentList
 from stepmark.parts.stripe_copy import StripeCopy
+from stepmark.quorum.tolerance import choose_data_count
 
 
 def encode_parity_fragments(code, range_bytes=2 * CHUNK_BYTES):

@@ -13,7 +13,7 @@ from stepmark.quorum.messages import StorageReport
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import ControlRecord, StoredObject
 from stepmark.quorum.redundancy import count_tolerated_losses
-from stepmark.quorum.tolerance import Tolerance, get_default_data_count
+from stepmark.quorum.tolerance import Tolerance, choose_data_count, get_default_data_count
 
 _NodeState = Literal["usable", "remaining", "confirmed", "readable", "readable_remaining"]
 
@@ -39,12 +39,15 @@ class StorageMap:
         fragments_per_domain: int = 1,
         holder_groups: HolderGroups = (),
         signalled_nodes: Set[int] = frozenset(),
+        lacks_space: bool = False,
     ) -> None:
         """abort_count is the number of aborts since the last commit. Each adds alternates.
 
         draining has the processes that get no fragments. The disks of signalled_nodes may be
         deleted soon, so they count toward no redundancy, even while they still get fragments.
+        With lacks_space, full disks have aborted several attempts since the last commit.
         """
+        self.lacks_space = lacks_space
         self.signalled_nodes = signalled_nodes
         self.parity_count = parity_count
         self.tolerance = Tolerance(parity_count, fragments_per_domain)
@@ -126,6 +129,15 @@ class StorageMap:
     def get_rewrite_placement(self, machine: str, rank: int, world_size: int) -> Placement:
         paced = self.get_paced_placement(machine, rank, world_size)
         return paced or self.get_placement(machine, rank / world_size, is_even=True)
+
+    def may_be_widened(self, size: int, data_count: int) -> bool:
+        """Whether the writable nodes could hold such an object in smaller fragments."""
+        node_count = self._writable_capacity
+        return data_count < choose_data_count(size, node_count, self.parity_count, self._data_count)
+
+    @cached_property
+    def _writable_capacity(self) -> int:
+        return self._count_fragments(self._writable)
 
     def is_endangered(self, placement: Placement) -> bool:
         """Whether a large object with placement would be unreadable without the signalled nodes."""

@@ -27,6 +27,8 @@ class Priority(enum.IntEnum):
     """Milestones too."""
     OLDER = enum.auto()
     COMPACTION = enum.auto()
+    WIDENING = enum.auto()
+    """Of an object that was stored on fewer nodes, if no further checkpoint fits on the disks."""
 
 
 class Repair(NamedTuple):
@@ -53,6 +55,11 @@ class RepairPlan(NamedTuple):
     is_newest_repairable: bool = True
     has_unmovable_object: bool = False
     """An object on a draining node is unreadable now, but absent holders may return."""
+
+    @property
+    def is_widening(self) -> bool:
+        last = next(reversed(self.repairs.values()), None)
+        return last is not None and last.priority is Priority.WIDENING
 
 
 def create_repair_plan(
@@ -99,6 +106,9 @@ def create_repair_plan(
             sources, sizes = tuple(s.stored for s in merged), tuple(s.size for s in merged)
             if repairs.keys().isdisjoint(source.key for source in sources):
                 repairs[sources[0].key] = Repair(Priority.COMPACTION, 1, sources, sizes)
+    for stored in _list_narrow_objects(record, storage) if storage.lacks_space else ():
+        live[stored.key] = stored
+        repairs.setdefault(stored.key, Repair(Priority.WIDENING, 1, (stored,), (stored.size,)))
     counted = [stored for _, objects in groups for stored in objects] + scope.samples
     weak_newest = [stored for stored in newest if stored.holders and is_weak(stored)]
     return RepairPlan(
@@ -116,6 +126,16 @@ def create_repair_plan(
             for stored in counted
         ),
     )
+
+
+def _list_narrow_objects(record: ControlRecord, storage: StorageMap) -> list[StoredObject]:
+    """Return those of the newest checkpoints and of the output."""
+    recent = record.replace_index(checkpoints=record.checkpoints[-record.get_keep_count() :])
+    return [
+        stored
+        for stored in recent.iterate_objects()
+        if storage.may_be_widened(stored.size, stored.data_count) and storage.is_intact(stored)
+    ]
 
 
 def _order_repairs(

@@ -46,9 +46,9 @@ class RewriteLimits(NamedTuple):
     idle_agents: Sequence[int] = ()
     """The process ids of those whose task slows no step, in order of preference."""
     rank_agents: Collection[int] = ()
-    start_priority: Priority = Priority.COMPACTION
+    start_priority: Priority = Priority.WIDENING
     """No task of a later priority starts."""
-    keep_priority: Priority = Priority.COMPACTION
+    keep_priority: Priority = Priority.WIDENING
     """The tasks of a later priority are cancelled."""
     rank_priority: Priority = Priority.ENDANGERED_PIN
     """Up to this one, and for an object without redundancy, every agent takes a task."""
@@ -291,6 +291,8 @@ class Rewrites:
             is_urgent = repair.priority <= limits.rank_priority or repair.redundancy <= 0
             agents = idle or (ranks if is_urgent or is_rank_required else [])
             is_at_limit = limits.is_throttled and len(self.tasks) >= throttled_count
+            if repair.priority is Priority.WIDENING:  # Each takes space before it frees some.
+                is_at_limit = len(self.tasks) >= throttled_count // 2
             if not agents or (is_at_limit and not is_urgent):
                 continue
             keys = [source.key for source in repair.sources]
@@ -372,6 +374,10 @@ class Rewrites:
             if (stored := report.rewrite.stored) is None:
                 task.is_source_damaged = report.rewrite.is_source_damaged
                 return report.rewrite.error
+            repair = self.plan.repairs.get(task.source_key)
+            is_widening = repair is not None and repair.priority is Priority.WIDENING
+            if is_widening and stored.data_count <= task.rewrite.sources[0].data_count:
+                return "too few storage nodes have room for a wider code"
             task.stored = stored
             self._successful_agents.add(process_id)
             task.confirmation = HolderConfirmation(

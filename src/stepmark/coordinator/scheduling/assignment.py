@@ -37,6 +37,8 @@ class MachineHealth:
     similar_counts: Counter[str] = field(default_factory=Counter)
     """Of the failures with the cause that displaces these ranks."""
     can_swap_ranks: bool = False
+    faulty_disks: Collection[str] = ()
+    """These machines keep their ranks, but are the last to get another one."""
 
 
 def assign_ranks(
@@ -54,7 +56,7 @@ def assign_ranks(
     A rank stays with the agent that holds its part, unless a spare would start sooner or the
     agent is on one of busy_machines. Of those, the first is avoided most. A vacant rank goes to
     the spare whose machine has failed least, then to one whose set-up has ended, and then to the
-    fastest. An extra agent is the last choice, and a quarantined machine the one before.
+    fastest. The last choices are a quarantined machine, a faulty disk and then an extra agent.
     """
     health = health or MachineHealth()
 
@@ -75,6 +77,7 @@ def assign_ranks(
             delay_penalty = is_evicted or failure_count > 0 or not is_ready
         penalty = (
             is_extra_agent(info.name),
+            machine in health.faulty_disks and not has_rank,
             machine in health.quarantined,
             delay_penalty,
             failure_count,

@@ -1,5 +1,6 @@
 """Chooses the agents that run the ranks of a generation."""
 
+import dataclasses
 from collections.abc import Collection
 from functools import cache, lru_cache, partial
 from typing import NamedTuple
@@ -23,7 +24,11 @@ from stepmark.coordinator.scheduling.requirements import (
     find_refusals,
     get_requirements,
 )
-from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
+from stepmark.coordinator.scheduling.spares import (
+    get_slowness,
+    list_busy_machines,
+    list_faulty_machines,
+)
 from stepmark.errors import MismatchError, StepmarkError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
@@ -229,6 +234,7 @@ class GroupFormation:
             agents = regular
         placeholders = create_placeholders(agents[0], record.world_size - len(agents))
         health = self._recorder.create_attribution(record).assess_machines()
+        health = dataclasses.replace(health, faulty_disks=list_faulty_machines(self._context))
         reports = {report.info.process_id: report for report in agents}
         process_ids = self._choose_ranks(now, record, agents + placeholders, health)
         order = [reports.get(process_id) for process_id in process_ids]

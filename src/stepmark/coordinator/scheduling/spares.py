@@ -1,6 +1,7 @@
 """What the machines without a rank do: replace ranks, repair objects and receive fragments."""
 
 from collections.abc import Iterable
+from itertools import chain
 
 from stepmark.coordinator.checkpoint.candidates import SpareStorage
 from stepmark.coordinator.checkpoint.retention import count_stored_bytes
@@ -29,6 +30,12 @@ def list_busy_machines(context: CoordinatorContext, record: ControlRecord) -> li
     return [context.info.machine, *(report.info.machine for report in standbys)]
 
 
+def list_faulty_machines(context: CoordinatorContext) -> set[str]:
+    """Return those whose storage node or witness reports a disk_error."""
+    reports = chain(context.registry.storage.values(), context.registry.witnesses.values())
+    return {report.info.machine for report in reports if report.disk_error}
+
+
 def get_slowness(record: ControlRecord, machine: str) -> float:
     step = record.checkpoints[-1].step if record.checkpoints else 0
     return estimate_slowness(record.diagnostics.speeds, machine, step)
@@ -39,8 +46,10 @@ def list_spares(
 ) -> list[int]:
     """Return the regular agents among process_ids, the best first."""
     busy, agents = list_busy_machines(context, record), context.registry.agents
+    faulty = list_faulty_machines(context)
     order = {
         process_id: (
+            report.info.machine in faulty,
             report.info.machine in busy,
             has_unfinished_setup(report),
             get_slowness(record, report.info.machine),
