@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.storage_view import StorageView
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.transfer import Transfer, TransferError
@@ -42,9 +43,9 @@ def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc", ab
     registry = SimpleNamespace(storage=reports, storage_revision=1, unreliable_nodes=())
     context = CoordinatorContext(None, JobConfig(), registry)
     storage_view, record = StorageView(context), build_record(JOB_ID, NO_VERSION, 1, ())
-    storage_view.get_map(record, None, set())
+    storage_view.get_map(record, None, DrainPlan())
     context.events.counts["abort"] += abort_count
-    placement = storage_view.get_map(record, None, set()).get_placement("storage-1", 0.0)
+    placement = storage_view.get_map(record, None, DrainPlan()).get_placement("storage-1", 0.0)
     view = BlockView(memoryview(random.Random(0).randbytes(size)))
     key = ObjectKey(GENERATION, size, 0, "part")
     uploader = Uploader(CREDENTIALS, JobConfig(failure_timeout=60.0))
