@@ -161,19 +161,22 @@ class WorkerProcess:
         machine = self._setup.config.machine
         return LogEntry(time.time(), machine, self._rank, self._generation, step, text)
 
+    def _append_to_files(self, name: str, data: bytes) -> None:
+        run_dir = self._setup.config.run_dir
+        (directory := Path(run_dir, LOG_DIRECTORY_NAME)).mkdir(mode=0o700, exist_ok=True)
+        file_name = f"{name.rpartition('/')[2]}.log"  # An agent's name may begin with its machine.
+        has_rotated = append_to_log(directory / file_name, data, MAX_FILE_BYTES)
+        if name.startswith("rank-"):
+            append_entry(run_dir, self._create_entry(data), has_rotated)
+
     def _write_lines(self, data: bytes) -> None:
         """No error may end the copy, or the worker's next print would fail."""
         if not data:
             return
         name, lines = self._log_name, data.removesuffix(b"\n").split(b"\n")
-        file_name = f"{name.rpartition('/')[2]}.log"  # An agent's name may begin with its machine.
         try:
-            if (config := self._setup.config).owns_run_directory():
-                directory = Path(config.run_dir, LOG_DIRECTORY_NAME)
-                directory.mkdir(mode=0o700, exist_ok=True)
-                append_to_log(directory / file_name, data, MAX_FILE_BYTES)
-                if name.startswith("rank-"):
-                    append_entry(config.run_dir, self._create_entry(data))
+            if self._setup.config.owns_run_directory():
+                self._append_to_files(name, data)
         except OSError as error:
             lines.append(os.fsencode(f"cannot write the log of {name}: {error}"))
         with suppress(OSError):

@@ -1,6 +1,7 @@
 """The forecast's comparison, the memory of a prestarted standby, and what users are told."""
 
 import os
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -133,6 +134,7 @@ def test_prestarted_memory_is_used_but_not_part_of_the_peak(monkeypatch):
 def test_output_before_the_assignment_goes_to_the_log_of_the_agent(tmp_path):
     (tmp_path / "logs").mkdir()
     process = Mock(_log_name="host:7450/agent-0", **{"_setup.config.run_dir": tmp_path})
+    process._append_to_files = partial(WorkerProcess._append_to_files, process)
     WorkerProcess._write_lines(process, b"loading\n")
     assert (tmp_path / "logs/agent-0.log").read_text() == "loading\n"
 
