@@ -31,11 +31,10 @@ machine and with the files in the page cache. The time of a snapshot is unchange
 
 ## After 0.5.0
 
-A launch also compares the files that a variable names by a path or a list of paths: up to 256 for each variable, by their sizes and a
-sample of 16 MiB in all (`named_files.py`). Like a mapped array, a file that changes during the run is dropped, and a recovery compares
-none. Dicts and lists of the job's own objects are compared like other lists. Reading all named files was rejected by reasoning, since it
-takes an epoch's reads at each start.
+A launch also compares the files that a variable names by a path or a list of paths, by their sizes and a [bounded
+sample](named_files_sample_exceeds_limit.md) (`named_files.py`). A file that [the set-up](named_log_file_refuses_resume.md) or the run
+changes is dropped, and a recovery compares none. Dicts and lists of the job's own objects are compared like other lists. Reading all named
+files was rejected by reasoning, since it takes an epoch's reads at each start. A job that 0.5.0 began keeps the digests that it has.
 
 **Test.** The cases `file`, `files`, `dict` and `objects` of `test_change_of_records_that_are_not_read_again_is_refused`. **Cost.** Each
-process reads up to 16 MiB more, and each snapshot makes up to 256 `stat` calls for each such variable. A named file that the set-up writes
-with other bytes each time refuses a new launch until it is listed in `process_local`.
+process reads up to 16 MiB more, and each snapshot makes up to 1,024 `stat` calls.

@@ -1,4 +1,4 @@
-Status: closed for new jobs
+Status: closed for containers and arrays in new jobs; open for objects of other classes
 
 # A transform that updated its record changed a dataset in memory
 
@@ -23,9 +23,10 @@ object's digest. Read-only views were rejected, because they would refuse correc
 
 ## After 0.5.0
 
-From version 5 of the input rules, a step without a transform gets the same copies. Any other object may be modified, because a fresh image
-or a record's own class often is. Such an object is remembered by a weak reference, and the job fails by name only if the dataset returns it
-again. So every run that finishes has seen the original records. An object without weak references is not followed.
+From version 5 of the input rules, a step without a transform gets the same copies, except of [what the state
+holds](step_write_to_record_in_state_is_lost.md). **Test.** `test_step_gets_the_original_record_in_each_epoch`. **Cost.** One copy of each
+batch.
 
-**Tests.** `test_step_gets_the_original_record_in_each_epoch` and the two after it. **Cost.** One copy of each batch, and two more digests
-of other objects.
+**Failed attempt** (commit dfcde590). Objects of other classes were digested before and after the step, and refused if the dataset returned
+a modified one again. That [failed a correct job](cached_property_of_record_is_refused.md), and was undone. A deep copy would duplicate
+whatever a record refers to. `test_step_gets_the_original_object_of_another_class_in_each_epoch` is the expected failure.

@@ -20,7 +20,7 @@ from stepmark.data.order.streams import (
     remove_skipped,
 )
 from stepmark.data.prefetch import DEFAULT_DEPTH, Prefetcher
-from stepmark.data.record_copies import StepCopies, call_with_copy
+from stepmark.data.record_copies import call_with_copy, copy_for_step
 from stepmark.data.rules import get_rules_version
 from stepmark.data.source import UNKNOWN_STEP_COUNT
 from stepmark.data.tokenizer_lock import synchronize_tokenizers
@@ -89,7 +89,6 @@ class BatchReader:
         self._watched_names = GENERATOR_NAMES if has_user_code else _NO_NAMES
         self._changed_names = GENERATOR_NAMES if start.is_synchronous else _NO_NAMES
         """Generators that are checked for each call of user code, instead of once per batch."""
-        self._copies = StepCopies()
         self._needs_copies = (
             source.has_user_code and schedule.transform is None and get_rules_version() >= 5
         )
@@ -110,7 +109,7 @@ class BatchReader:
         epoch = self._agree_on_progress(item.epoch, item.is_last)
         ids, _, records = item.chunk
         if self._needs_copies:
-            records = self._copies.copy_records(records)
+            records = copy_for_step(records)
         return Batch(self.next_step - 1, epoch, ids, records)
 
     def get_cursor(self) -> Cursor:
@@ -129,7 +128,6 @@ class BatchReader:
 
     def close(self) -> None:
         """Stop prefetching, and release the window and the prefetched batches."""
-        self._copies.end_step()
         self._cancelled.set()
         self._request_event.set()
         self.prefetcher.close()

@@ -5,7 +5,6 @@ A dataset in memory would return the modified record in the next epoch, but not 
 
 import copy
 import dataclasses
-import weakref
 from collections import UserDict
 from collections.abc import Callable
 from types import NoneType, SimpleNamespace
@@ -20,12 +19,13 @@ from stepmark.errors import UsageError
 _SCALAR_TYPES = frozenset(
     {NoneType, bool, int, float, str, bytes, *np.sctypeDict.values()} - {np.void}
 )
+_is_state_object: Callable[[object], bool] | None = None
 
 
 def call_with_copy(function: Callable[..., Any], record: Any, *arguments: Any) -> Any:
     """Copy the containers and arrays of `record`. Raise UsageError if another object changes."""
     uncopied: list[object] = []
-    record = _copy_value(record, {}, uncopied)
+    record = _copy_value(record, {}, uncopied, lambda _: False)
     digests = list(map(compute_value_digest, uncopied))
     result = function(record, *arguments)
     for value, digest in zip(uncopied, digests, strict=True):
@@ -38,44 +38,29 @@ def call_with_copy(function: Callable[..., Any], record: Any, *arguments: Any) -
     return result
 
 
-_modified_objects = weakref.WeakValueDictionary[int, object]()
-"""By id, the uncopied objects that a step has modified. Most are gone once that step ends."""
+def copy_for_step(records: Any) -> Any:
+    """Copy the containers and arrays of a batch, except those that a checkpoint saves."""
+    return _copy_value(records, {}, [], _is_part_of_state)
 
 
-class StepCopies:
-    """Gives each step a copy of the containers and arrays of its batch.
-
-    A step may modify any other object, unless the dataset returns that object again.
-    """
-
-    def __init__(self) -> None:
-        self._digests: list[tuple[weakref.ref[object], int]] = []
-        """Of the uncopied objects of the last batch."""
-
-    def copy_records(self, records: Any) -> Any:
-        self.end_step()
-        uncopied: list[object] = []
-        records = _copy_value(records, {}, uncopied)
-        for value in uncopied:
-            if id(value) in _modified_objects:
-                raise UsageError(
-                    f"a step has modified a {type(value).__name__} that read_records has now "
-                    "returned again, so a resume would lose that write. Modify a copy instead, "
-                    "such as copy.deepcopy(record)."
-                )
-            if type(value).__weakrefoffset__:
-                self._digests.append((weakref.ref(value), compute_value_digest(value)))
-        return records
-
-    def end_step(self) -> None:
-        for reference, digest in self._digests:
-            if (value := reference()) is not None and compute_value_digest(value) != digest:
-                _modified_objects[id(value)] = value
-        self._digests = []
+def set_state_test(is_state_object: Callable[[object], bool] | None) -> None:
+    """Call it when a loop opens. The test also applies to the loaders that its steps read."""
+    global _is_state_object
+    _is_state_object = is_state_object
 
 
-def _copy_value(value: Any, copies: dict[int, Any], uncopied: list[object]) -> Any:
-    if type(value) in _SCALAR_TYPES:
+def _is_part_of_state(value: Any) -> bool:
+    if _is_state_object is None:
+        return False
+    is_tensor = is_library_instance(value, "torch", "Tensor")
+    base = value._base if is_tensor else value.base if isinstance(value, np.ndarray) else None
+    return _is_state_object(value) or (base is not None and _is_state_object(base))
+
+
+def _copy_value(
+    value: Any, copies: dict[int, Any], uncopied: list[object], is_kept: Callable[[object], bool]
+) -> Any:
+    if type(value) in _SCALAR_TYPES or is_kept(value):
         return value
     if id(value) in copies:
         return copies[id(value)]
@@ -85,16 +70,18 @@ def _copy_value(value: Any, copies: dict[int, Any], uncopied: list[object]) -> A
             result = value.copy("K")
     elif isinstance(value, dict | list | UserDict):
         result = copies[id(value)] = copy.copy(value)
-        _copy_items(result, copies, uncopied)
+        _copy_items(result, copies, uncopied, is_kept)
     elif type(value) is tuple or (isinstance(value, tuple) and hasattr(value, "_make")):
-        result = tuple.__new__(type(value), [_copy_value(item, copies, uncopied) for item in value])
+        result = tuple.__new__(
+            type(value), [_copy_value(item, copies, uncopied, is_kept) for item in value]
+        )
     elif is_library_instance(value, "torch", "Tensor"):
         result = value.clone()
     elif hasattr(value, "__dict__") and (
         isinstance(value, SimpleNamespace) or dataclasses.is_dataclass(type(value))
     ):
         result = copies[id(value)] = copy.copy(value)
-        _copy_items(vars(result), copies, uncopied)
+        _copy_items(vars(result), copies, uncopied, is_kept)
     else:
         uncopied.append(value)
     copies[id(value)] = result
@@ -102,8 +89,13 @@ def _copy_value(value: Any, copies: dict[int, Any], uncopied: list[object]) -> A
     return result
 
 
-def _copy_items(container: Any, copies: dict[int, Any], uncopied: list[object]) -> None:
+def _copy_items(
+    container: Any,
+    copies: dict[int, Any],
+    uncopied: list[object],
+    is_kept: Callable[[object], bool],
+) -> None:
     is_list = isinstance(container, list)
     if not _SCALAR_TYPES.issuperset(map(type, container if is_list else container.values())):
         for key in range(len(container)) if is_list else list(container):
-            container[key] = _copy_value(container[key], copies, uncopied)
+            container[key] = _copy_value(container[key], copies, uncopied, is_kept)

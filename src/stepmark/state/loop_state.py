@@ -327,6 +327,10 @@ class LoopState:
     ) -> Callable[[], dict[str, int]]:
         return start_state_digests(self._state, thread_count, excluded_paths, defer)
 
+    def is_initial_object(self, value: object) -> bool:
+        """Whether the state had it at `worker.steps`. Every process gives the same answer."""
+        return self._origins.find_path(value) is not None
+
     def create_origin_finder(self) -> Callable[[object], str | None]:
         """Its result gives the origin of an initial object that is still in the state."""
         origins = self._origins

@@ -16,6 +16,7 @@ import msgspec
 from stepmark.data.batch import Batch
 from stepmark.data.index.written_files import record_loop_boundary
 from stepmark.data.loader import Loader, get_packed_epochs
+from stepmark.data.record_copies import set_state_test
 from stepmark.data.resizing import PHASES_SETTING, check_resizable
 from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import UNKNOWN_STEP_COUNT, BatchSource, EndOfInput
@@ -86,6 +87,8 @@ class StepLoop(Generic[BatchT]):
         self._first_step = phases.get_first_step()
         self._is_skipped, self._is_restored = phases.is_skipped, phases.is_restored
         session.cleanup.callback(source.close)
+        set_state_test(state.is_initial_object)
+        session.cleanup.callback(set_state_test, None)
         fingerprint = self._open_later_source() if previous else self._open_first_source()
         phases.begin_phase(state, fingerprint, source.get_step_count(), get_packed_epochs(source))
         self._snapshots = Snapshots(session, state, phases)

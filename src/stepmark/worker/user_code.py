@@ -40,7 +40,7 @@ DEPENDENCY_PREFIX = "dependency:"
 """Of the key of a loaded library that no file of the job imports."""
 GENERATED = "generated"
 """Replaces the digest of another program's file that was newer than the worker at its first run."""
-_START_TIME = time.time()
+START_TIME = time.time()
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 _INITIAL_DIRECTORY = Path.cwd()
 _target_packages: list[str] = []
@@ -139,7 +139,7 @@ class ProgramRun(NamedTuple):
         return None
 
     def is_newer_than_process(self) -> bool:
-        return self.change_time > _START_TIME
+        return self.change_time > START_TIME
 
 
 def prepare_child_process() -> None:

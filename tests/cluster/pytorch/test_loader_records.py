@@ -1,5 +1,6 @@
 """TorchLoader's resume compares the records that its dataset holds or maps."""
 
+import os
 from contextlib import ExitStack
 
 import numpy as np
@@ -10,7 +11,7 @@ for name in ("torchdata", "datasets", "webdataset"):
     pytest.importorskip(name)
 
 from stepmark.errors import MismatchError  # noqa: E402
-from stepmark.integrations.torch import record_variables  # noqa: E402
+from stepmark.integrations.torch import named_files, record_variables  # noqa: E402
 from tests.cluster.pytorch.loader_runs import Run, take_snapshot_at  # noqa: E402
 
 IDS = np.arange(50)
@@ -53,7 +54,9 @@ class Record:
 
 
 @pytest.fixture
-def save_file(tmp_path):
+def save_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(named_files, "START_TIME", float("inf"))  # The files precede the job.
+
     def save_ids(ids):
         np.save(tmp_path / "new.npy", ids)
         return (tmp_path / "new.npy").replace(tmp_path / "ids.npy")
@@ -129,6 +132,22 @@ def test_files_may_move_and_the_loop_may_write_one_that_the_dataset_names(save_f
     run.read_until(5, lambda step: log.write_text(str(step)))
     dataset = FileRecords(path.rename(tmp_path / "moved.npy"), log=log)
     assert Run({"dataset": dataset}, 5, run.snapshot).read_until(6)[0][0] == [10, 11]
+
+
+def test_file_that_each_setup_writes_may_differ(tmp_path):
+    def create_options(text):
+        (tmp_path / "log").write_text(text)
+        return {"dataset": Records(IDS, log=tmp_path / "log")}
+
+    snapshot = take_snapshot_at(create_options("first"), 5)
+    assert Run(create_options("second"), 5, snapshot).read_until(6)[0][0] == [10, 11]
+
+
+def test_sample_of_named_files_is_bounded(save_file, monkeypatch):
+    path, sizes, read = str(save_file(np.arange(100_000))), [], os.pread
+    monkeypatch.setattr(os, "pread", lambda *call: sizes.append(call[1]) or read(*call))
+    take_snapshot_at({"dataset": Records(IDS, **{f"list{i}": [path] * 256 for i in range(100)})}, 1)
+    assert sum(sizes) == 16 << 20
 
 
 def test_file_descriptors_may_differ(save_file):

@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from stepmark.data import GeneratedDataset, Loader, PackedDataset
+from stepmark.data import GeneratedDataset, Loader, PackedDataset, record_copies
 from stepmark.errors import UsageError
 from tests.unit.data.support import open_loader
 
@@ -170,15 +170,22 @@ def test_step_gets_the_original_record_in_each_epoch():
         assert increment_value(batch.records, None) == 1
 
 
-def test_step_may_modify_another_object_unless_the_dataset_returns_it_again():
-    def increment_in_two_epochs(read_row):
-        dataset = GeneratedDataset(lambda ids: [read_row()], record_count=1)
-        return [increment_value(batch.records[0], None) for batch in Loader(dataset, 1, epochs=2)]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transform_mutates_dataset_rows")
+def test_step_gets_the_original_object_of_another_class_in_each_epoch():
+    rows = [Sample([0])]
+    for batch in Loader(GeneratedDataset(lambda ids: rows, record_count=1), 1, epochs=2):
+        assert increment_value(batch.records[0], None) == 1
 
-    row = Sample([0])
-    assert increment_in_two_epochs(lambda: copy.deepcopy(row)) == [1, 1]
-    with pytest.raises(UsageError, match=r"step has modified a Sample.*copy\.deepcopy"):
-        increment_in_two_epochs(lambda: row)
+
+def test_step_writes_to_the_records_that_the_state_holds(monkeypatch):
+    rows, counts = [{0: 0}], np.zeros((2, 1))
+    is_state_object = {id(rows[0]), id(counts)}.__contains__
+    monkeypatch.setattr(record_copies, "_is_state_object", lambda value: is_state_object(id(value)))
+    dataset = GeneratedDataset(lambda ids: [(rows[0], counts[1])], record_count=1)
+    for batch in Loader(dataset, 1, epochs=2):
+        for value in batch.records[0]:
+            value[0] += 1
+    assert (rows, counts.tolist()) == ([{0: 2}], [[0], [2]])
 
 
 def test_step_of_a_stored_job_gets_the_objects_of_its_dataset(monkeypatch):

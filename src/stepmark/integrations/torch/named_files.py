@@ -8,18 +8,24 @@ from typing import Any
 import numpy as np
 import xxhash
 
-MAX_FILE_COUNT = 256
-"""Of one variable, evenly spaced. A shared file system answers few requests in a second."""
-_RUN_BYTES = 64 * 1024
+from stepmark.worker.user_code import START_TIME
+
+MAX_VARIABLE_COUNT = 32
+_MAX_FILE_COUNT, _RUN_COUNT, _RUN_BYTES = 32, 64, 8 * 1024
+"""Of one variable. Its digest must not depend on how many others there are."""
 
 
 def list_named_files(value: Any) -> list[str]:
-    """Accept a path, or a list of paths or of records that begin with one."""
+    """Accept a path, or a list of paths or of records that begin with one.
+
+    Return nothing if a file is newer than this process, as the log or a cache of its set-up is.
+    """
     items = value if type(value) in (list, tuple) else [value]
     if not items or not os.path.isfile(_get_path(items[0])):
         return []
-    indexes = np.linspace(0, len(items) - 1, min(len(items), MAX_FILE_COUNT), dtype=int)
-    return [_get_path(items[index]) for index in indexes]
+    indexes = np.linspace(0, len(items) - 1, min(len(items), _MAX_FILE_COUNT), dtype=int)
+    paths = [_get_path(items[index]) for index in indexes]
+    return [] if any(time / 1e9 > START_TIME for _, time in read_versions(paths)) else paths
 
 
 def read_versions(paths: list[str]) -> list[tuple[int, int]]:
@@ -32,10 +38,10 @@ def read_versions(paths: list[str]) -> list[tuple[int, int]]:
     return versions
 
 
-def compute_files_digest(paths: list[str], max_bytes: int) -> int:
-    """Cover each size, and all bytes or else evenly spaced runs with about max_bytes in total."""
+def compute_files_digest(paths: list[str]) -> int:
+    """Cover each size, and all bytes or else evenly spaced runs of them."""
     hasher = xxhash.xxh3_64()
-    run_count = max(max_bytes // len(paths) // _RUN_BYTES, 1)
+    run_count = _RUN_COUNT // len(paths)
     for path in filter(os.path.isfile, paths):
         with suppress(OSError), open(path, "rb", buffering=0) as file:
             size = os.fstat(file.fileno()).st_size

@@ -4,6 +4,7 @@ Other constants may differ between processes, as a temporary path or a handle do
 """
 
 import functools
+import itertools
 import os
 from collections.abc import Callable, Sized
 from contextlib import suppress
@@ -17,6 +18,7 @@ from stepmark.data.digests import compute_value_digest
 from stepmark.encoding import is_library_instance
 from stepmark.integrations.torch.loader_variables import Digests, LoaderVariableReader, is_declared
 from stepmark.integrations.torch.named_files import (
+    MAX_VARIABLE_COUNT,
     compute_files_digest,
     list_named_files,
     read_versions,
@@ -26,8 +28,7 @@ from stepmark.integrations.torch.trial_process import ReportProgress
 from stepmark.worker.user_code import is_job_module
 
 MAX_MAPPED_BYTES = 16 * 2**20
-"""What each snapshot reads of all read-only arrays, which may be files of any size. Each process
-reads as much of the files that variables name, once."""
+"""What each snapshot reads of all read-only arrays, which may be files of any size."""
 _FILES_SUFFIX = ".<file content>"
 _MIN_RECORD_COUNT = 16
 _MAX_RECORD_DEPTH = 3
@@ -70,8 +71,7 @@ class RecordVariables:
         self._files = _find_files(variables)
         self._file_versions = {name: read_versions(paths) for name, paths in self._files.items()}
         self.digests |= self._sample_mappings() | {
-            name: compute_files_digest(paths, MAX_MAPPED_BYTES // len(self._files))
-            for name, paths in self._files.items()
+            name: compute_files_digest(paths) for name, paths in self._files.items()
         }
         table_digests: dict[int, int] = {}  # By id: the splits of a dataset share one table.
         for name, table in _find_tables(variables).items():
@@ -99,11 +99,12 @@ class RecordVariables:
 def _find_files(variables: dict[str, Any]) -> dict[str, list[str]]:
     """The files of a Hugging Face dataset hold a random fingerprint, and its rows are compared."""
     datasets = [n for n, v in variables.items() if is_library_instance(v, "datasets", "Dataset")]
-    return {
-        name + _FILES_SUFFIX: paths
+    named = (
+        (name + _FILES_SUFFIX, paths)
         for name, value in variables.items()
         if not is_declared(name, [*datasets, "__file__"]) and (paths := list_named_files(value))
-    }
+    )
+    return dict(itertools.islice(named, MAX_VARIABLE_COUNT))
 
 
 def _find_tables(variables: dict[str, Any]) -> dict[str, Any]:
