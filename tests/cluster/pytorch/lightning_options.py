@@ -119,7 +119,7 @@ class GrowingBatches(data.Sampler):
         return 6
 
     def __iter__(self):
-        return iter([list(range(start, start + 3)) for start in range(0, 18, 3)])
+        return iter([list(range(start, start + 3)) for start in range(0, 21, 3)])
 
 
 class SplitData(lightning.LightningDataModule):
@@ -139,8 +139,12 @@ class SplitData(lightning.LightningDataModule):
 class EndHooks(callbacks.Callback):
     """A resume of the finished job must not apply them twice."""
 
+    def __init__(self):
+        self.file, self.epoch_count = Path("epochs.log").open("a"), 0  # noqa: SIM115
+
     def on_train_epoch_start(self, trainer, module):
-        trainer.datamodule.points.scale = 1.0 + trainer.current_epoch
+        self.epoch_count += 1
+        trainer.datamodule.points.scale = float(self.epoch_count)
 
     def on_train_end(self, trainer, module):
         module.layers[0].weight.data *= 0.5

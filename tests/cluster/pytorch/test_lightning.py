@@ -150,6 +150,13 @@ def test_interrupted_job_leaves_the_files_of_another_job_unchanged(fit_model, tm
     assert trainer.log_dir == str(tmp_path)
 
 
+def test_fit_ignores_the_file_of_an_earlier_exception(fit_model, tmp_path):
+    from lightning.pytorch.callbacks import OnExceptionCheckpoint
+
+    (tmp_path / "on_exception.ckpt").write_text("no checkpoint")
+    assert fit_model(callbacks=OnExceptionCheckpoint(tmp_path)).global_step == 8
+
+
 def test_job_that_could_not_resume_is_refused_by_name(fit_model):
     """One test has all cases, because each process takes seconds to import Lightning."""
     from tests.cluster.pytorch import lightning_refusals as cases

@@ -18,7 +18,7 @@ from stepmark.integrations.transformers import attach_trainer
 TIME_SUFFIXES = ("runtime", "per_second")
 
 
-def create_trainer(model=None, callbacks=(), compute_metrics=None, **options):
+def create_trainer(model=None, callbacks=(), compute_metrics=None, collator=None, **options):
     """An epoch has 6 microbatches."""
     rows = torch.randint(3, 32, (32, 8), generator=torch.Generator().manual_seed(1))
     records = [{"input_ids": row, "labels": row} for row in rows]
@@ -33,6 +33,7 @@ def create_trainer(model=None, callbacks=(), compute_metrics=None, **options):
         eval_dataset=records[24:],
         callbacks=list(callbacks),
         compute_metrics=compute_metrics,
+        data_collator=collator,
     )
 
 
@@ -83,21 +84,34 @@ class WeightScaler(transformers.TrainerCallback):
         model.transformer.wpe.weight.data *= 0.5
 
 
+class MaskingCollator:
+    """Evaluations draw from it too. Inside an epoch, Accelerate alone would be one batch ahead."""
+
+    def __init__(self):
+        self.generator = torch.Generator().manual_seed(5)
+
+    def __call__(self, records):
+        labels = torch.stack([record["labels"] for record in records])
+        mask = torch.rand(labels.shape, generator=self.generator) < 0.2
+        return {"input_ids": labels.masked_fill(mask, 1), "labels": labels}
+
+
 def create_with_end_hook(worker):
     """Each process starts without `output_dir`, as on another machine."""
     shutil.rmtree("output", ignore_errors=True)
     return create_trainer(
         callbacks=[WeightScaler()],
+        collator=MaskingCollator(),
         compute_metrics=lambda predictions: {"score": 1.0},
-        max_steps=14,
+        max_steps=18,
         bf16=True,
         neftune_noise_alpha=5.0,
         activation_checkpointing=True,
         optim="adafactor",
         include_num_input_tokens_seen="all",
         eval_strategy="steps",
-        eval_steps=3,
-        save_steps=3,
+        eval_steps=6,
+        save_steps=6,
         save_total_limit=1,
         metric_for_best_model="score",
     )

@@ -5,6 +5,9 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
+from torch.utils.data import IterableDataset
+
+from stepmark.data.rules import get_rules_version
 from stepmark.data.source import EndOfInput
 from stepmark.errors import UsageError
 from stepmark.integrations.lightning.job_state import declare_state
@@ -128,11 +131,15 @@ class FitSteps:
         trainer, loader = self._trainer, self._window.loader
         batch_count = trainer.num_training_batches
         epochs = trainer.max_epochs
+        # Lightning reads nothing after an epoch's last batch. A stream may rewind only at its end.
+        stops_at_length = get_rules_version() >= 5 and not isinstance(
+            loader.dataset, IterableDataset
+        )
         source = TorchLoader(
             loader,
             _UNBOUNDED_BATCH_COUNT // batch_count if epochs == -1 else epochs,
             max_batches=batch_count,
-            endless=batch_count != get_length(loader),
+            endless=stops_at_length or batch_count != get_length(loader),
             process_local=[*options.process_local, *_list_seekable_names(loader)],
         )
         return WindowLoader(source, trainer.accumulate_grad_batches, self._compute_max_steps)

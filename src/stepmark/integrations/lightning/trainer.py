@@ -4,6 +4,7 @@ from collections.abc import Collection
 from typing import Any
 
 import lightning
+from lightning.pytorch.trainer.states import TrainerFn
 
 from stepmark.errors import UsageError
 from stepmark.integrations.lightning.checkpoint_files import set_default_directories
@@ -92,6 +93,11 @@ class Trainer(lightning.Trainer):
         super().fit(model, train_dataloaders, val_dataloaders, datamodule, None, weights_only)
         if steps := self.fit_loop.steps:
             steps.close()
+
+    def _run(self, model: Any, ckpt_path: Any = None, weights_only: bool | None = None) -> Any:
+        """For a fit, Lightning may have chosen the file of OnExceptionCheckpoint or of Slurm."""
+        is_fit = self.state.fn is TrainerFn.FITTING
+        return super()._run(model, None if is_fit else ckpt_path, weights_only)
 
     def _prepare_run(self) -> None:
         """Lightning calls it after it has attached the module's callbacks, and before `setup`."""

@@ -5,6 +5,7 @@ setting, or have drawn from a generator in an evaluation. See journal/loader-var
 """
 
 import copy
+import os
 import random
 from collections.abc import Iterable
 from typing import Any
@@ -13,6 +14,7 @@ import numpy as np
 import torch
 
 from stepmark.state.snapshot.credentials import is_credential_name
+from stepmark.state.variables.exemptions import is_clock_reading
 
 MAX_VALUE_BYTES = 4 << 20
 """A larger variable is a cache or a buffer of records."""
@@ -21,6 +23,8 @@ MAX_TEXT_LENGTH = 15
 SavedValues = dict[str, tuple[bool, Any]]
 """By name, whether the attribute has its initial mutable object, and its value."""
 _ITEM_BYTES = 32
+_OWN_PROCESS_ID = b"<process id>"
+"""A collator of `transformers` would replace its generator in a process with another id."""
 _ROOT_PREFIXES = ("dataset.", "dataset[", "collate_fn.", "collate_fn[")
 _GENERATOR_TYPES = (random.Random, np.random.RandomState, np.random.Generator, torch.Generator)
 _REFILLED_TYPES = (list, dict, np.ndarray, torch.Tensor, *_GENERATOR_TYPES)
@@ -44,7 +48,9 @@ class VariableValues:
             fields, field = _find_fields(name, variables), name.rpartition(".")[2]
             if fields is None or field not in fields or is_credential_name(field):
                 continue
-            if _is_small_data(value := fields[field]):
+            if type(value := fields[field]) is int and (name[-3:], value) == ("pid", os.getpid()):
+                saved[name] = False, _OWN_PROCESS_ID
+            elif _is_small_data(value) and not is_clock_reading(value):
                 is_initial = name in self._initial and value is self._initial[name]
                 saved[name] = is_initial, copy.deepcopy(value) if is_initial else value
         return saved
@@ -56,6 +62,8 @@ class VariableValues:
                 continue
             if is_initial and _refill_object(self._initial.get(name), value):
                 value = self._initial[name]
+            elif type(value) is bytes:
+                value = os.getpid()
             fields[name.rpartition(".")[2]] = value
 
 

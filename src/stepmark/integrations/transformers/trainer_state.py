@@ -49,8 +49,11 @@ class SavedTrainer:
         trainer_fields = (*_TOTAL_FIELDS, *_UNSAVED_FIELDS, *overridden_names)
         self._progress = DeclaredFields(trainer.state, _PROGRESS_FIELDS)
         self._totals = DeclaredFields(trainer, _TOTAL_FIELDS)
+        # The loader restores its collator, which the Trainer wraps to remove unused columns.
+        collator = trainer.callback_handler.train_dataloader.collate_fn
+        collators = [collator, getattr(collator, "data_collator", collator)]
         self._attributes = {
-            "trainer": OtherAttributes(trainer, trainer_fields, objects),
+            "trainer": OtherAttributes(trainer, trainer_fields, [*objects, *collators]),
             "trainer_settings": OtherAttributes(trainer.state, _PROGRESS_FIELDS, objects),
         }
         self.state: dict[str, Any] = {

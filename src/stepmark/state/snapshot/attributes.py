@@ -17,7 +17,7 @@ from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scal
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import SUBMODULES, join_attribute_path
-from stepmark.state.variables.exemptions import is_clock_reading, is_output_file
+from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class, is_output_file
 
 _MISSING = object()
 # What a value contains: a mutable container, an instance, or anything else, such as an array.
@@ -250,6 +250,10 @@ class AttributeTracker:
         for name in values.keys() - changed.keys():
             if seconds := reader.seconds.get(id(values[name])):
                 self.unchanged_seconds[_get_variable_name(origin, name)] = seconds
+        if owner.is_object and _has_empty_state_dict(graph, owner):
+            # Its load_state_dict cannot reopen a file, so the new process keeps its own.
+            values = {n: v for n, v in values.items() if not _belongs_to_process(v)}
+            changed = {name: value for name, value in changed.items() if name in values}
         # Only load_state_dict can keep attributes consistent with a file or another unsaved value.
         is_saved = not (owner.is_object and any(map(_is_iterator, values.values())))
         if is_saved:
@@ -285,6 +289,16 @@ class AttributeTracker:
         # An object that was saved by its contents at first has changed into an unsupported one.
         is_code = instances.is_function(value) or hasattr(type(value), "named_modules")
         return not (id(value) in self.opaque_objects or is_code)
+
+
+def _has_empty_state_dict(graph: Graph, owner: Owner) -> bool:
+    node: Any = graph.nodes[graph.references[id(owner.root)][0]]
+    state_dict = graph.get_object(node.items[0])
+    return type(state_dict) is dict and not state_dict
+
+
+def _belongs_to_process(value: Any) -> bool:
+    return is_output_file(value) or is_exempt_class(type(value))  # type: ignore[arg-type]
 
 
 def _is_iterator(value: object) -> bool:
