@@ -1,4 +1,4 @@
-Status: fixed by a refusal. Limit: a changed `LambdaLR` function at a nonzero rate.
+Status: fixed by a refusal.
 
 # Some changed schedules keep the saved rate until their next step
 
@@ -15,6 +15,9 @@ A stored digest of the function's inputs [rescaled a finished warm-up](extension
 
 **Fix.** A changed scheduler setting is refused by its key. A changed program whose scheduled rates are all 0 needs `--allow-change state`. See [changed-programs.md](../changed-programs.md).
 
-**Limit.** A function is not compared, so a saved nonzero rate applies until the next `scheduler.step()`, as in PyTorch.
+So does one whose `LambdaLR` function differs from the checkpoint's digest of its code and numbers. A function that reaches anything else, such as
+a namespace, counts as changed. The functions of `transformers` are partials of numbers, so an unrelated change needs no option.
 
-**Test.** `test_extended_chained_schedule_is_refused`. `test_changed_schedule_replaces_a_positive_rate` is expected to fail.
+**Cost.** A lambda that reads `args` needs the option at every change of the program, and so does any `LambdaLR` in a checkpoint of 0.5.0.
+
+**Test.** `test_extended_chained_schedule_is_refused`. `test_changed_schedule_replaces_a_positive_rate` has the refusal and its remedy.

@@ -1,4 +1,4 @@
-Status: fixed by a refusal. Limit: modules and layers, and arrays that began different.
+Status: fixed by a refusal. Limit: a new order that no variable shows.
 
 # Changed code that reordered a list exchanged its arrays' values
 
@@ -22,7 +22,11 @@ one that kept its order, so it was dropped. `test_known_issues.py` shows the ope
 
 **Cost.** A job that keeps its order needs the option too, as with `counts = [0] * 10`.
 
-**Limit.** Modules, their attributes and parameter groups are excluded. A snapshot has no digest of an initial array, so it cannot show
-that arrays with different initial contents have moved, unless a variable holds one.
+It also needs the option if a variable, or a field of a namespace or dict in one, lists names in another order, and a list or numbered module of the
+state has as many items. A snapshot stores a digest of the names' ranks, which reveals none of them. This covers layers and randomly initialized arrays.
 
-**Test.** `test_list_whose_items_began_equal_needs_a_confirmation`. `test_reordered_layers_keep_their_values` is expected to fail.
+**Limit.** Code that only selects another index, or exchanges two expressions in a list, leaves no trace. The one complete fix is to refuse every changed
+program with two like-shaped items in a list, as the prototype above did. That would be nearly every neural network, at each change of its arguments, and
+an option that every resume needs would also waive the checks above.
+
+**Test.** `test_list_whose_items_began_equal_needs_a_confirmation`. `test_reordered_layers_keep_their_values`. `test_layers_that_a_changed_index_selects_keep_their_values` is expected to fail.

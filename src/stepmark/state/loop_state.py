@@ -50,6 +50,7 @@ from stepmark.state.torch.data_loaders import (
 )
 from stepmark.state.torch.gradient_flags import GradientFlags
 from stepmark.state.torch.optimizer_layouts import OptimizerLayouts
+from stepmark.state.torch.schedule_functions import check_schedules, digest_schedules
 from stepmark.state.torch.training_state import TrainingState
 from stepmark.state.variables.attribute_resets import AttributeResets
 from stepmark.state.variables.block_users import BlockUsers
@@ -61,6 +62,7 @@ from stepmark.state.variables.declarations import (
     Declarations,
     format_declaration,
 )
+from stepmark.state.variables.name_orders import check_name_orders, find_name_orders
 from stepmark.state.variables.positions import check_positions, find_variable_origins
 from stepmark.state.variables.shared_memory import list_separated_names
 from stepmark.state.variables.state_objects import StateObjects
@@ -129,6 +131,8 @@ class LoopState:
         """The one that computes the digests of the restored snapshot's version."""
         self._check.record_digests(origins.target.graph)
         self._variable_origins = find_variable_origins(self._check.scopes.list_variables(), origins)
+        self._name_orders = find_name_orders(self._check.scopes.list_variables(), origins)
+        self._schedule_digests = digest_schedules(origins.objects, is_job_module)
         origins.add_code(self._check.job_code.values())
         self._resets = AttributeResets(origins.attributes, origins.target.graph)
         self._saved_settings: Settings = {}
@@ -184,6 +188,9 @@ class LoopState:
         structure = restore.structure
         if structure.program != origins.program:
             self._gradient_flags.apply_changes(structure, origins.objects, self._consent)
+            if structure.outlines and not self._consent.keeps_saved_values:
+                check_name_orders(structure.name_orders, self._name_orders, origins)
+                check_schedules(structure.schedule_digests, self._schedule_digests)
         if get_version(buffer) <= RELEASED_VERSION and not self._is_release_accepted:
             self._earlier_arrays = list_created_arrays(structure)
         graph = self._read_state().graph
@@ -252,6 +259,8 @@ class LoopState:
         self._gradient_flags.describe_initial_values(structure)
         self._optimizer_layouts.describe_layouts(graph, structure)
         structure.variable_origins = self._variable_origins
+        structure.name_orders = self._name_orders
+        structure.schedule_digests = self._schedule_digests
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)
         self._check.compare_variables(graph)

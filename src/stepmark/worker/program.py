@@ -84,6 +84,10 @@ class Program:
             {key: known.get(key) or predict_import(key, saved[key]) for key in saved}
         )
 
+    def list_saved_libraries(self) -> set[str | None]:
+        """Return the libraries of the restored snapshot, which may no longer be installed."""
+        return set(map(get_library_name, self._saved_imports))
+
     def check_imports(self) -> None:
         """Raise MismatchError if an import since the last call differs from an earlier one."""
         if not (data := self._log.read()):

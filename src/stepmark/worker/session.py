@@ -78,6 +78,8 @@ class Session:
         self.generation = directive.generation
         self.assignment = assignment = directive.assignment
         self.accepted_changes = assignment.accepted_changes
+        if f"dataset@{assignment.start_step}" in self.accepted_changes:
+            self.accepted_changes += ("dataset",)
         program.allowed_changes, program.is_recovery = self.accepted_changes, assignment.is_recovery
         self.digest_descriptor = setup.memory.digests
         self.page = ProgressPage(setup.progress_descriptor)

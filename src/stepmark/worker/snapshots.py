@@ -18,6 +18,7 @@ from stepmark.state.snapshot.capture import Capture
 from stepmark.state.snapshot.final_weights import FinalSnapshot
 from stepmark.worker.archive_trust import check_archive_trust, check_structure_trust
 from stepmark.worker.background_copy import BackgroundCopier
+from stepmark.worker.change_consent import ChangeConsent
 from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.output import OutputBuffer
 from stepmark.worker.phases import Phases, read_restored_part
@@ -31,8 +32,10 @@ NON_FINITE_KEY = "<non-finite>"
 
 
 class Snapshots:
-    def __init__(self, session: Session, state: LoopState, phases: Phases) -> None:
-        self._session = session
+    def __init__(
+        self, session: Session, state: LoopState, phases: Phases, consent: ChangeConsent
+    ) -> None:
+        self._session, self._consent = session, consent
         self._state = state
         self._phases = phases
         self.copier = BackgroundCopier(
@@ -101,6 +104,7 @@ class Snapshots:
         if not (isinstance(saved_cursor, dict) and IMPORTS_KEY in saved_cursor):
             return saved_cursor
         self._session.program.restore_record(saved_cursor[IMPORTS_KEY])
+        self._consent.restore_record(saved_cursor)
         self._session.finiteness.restore_state(saved_cursor.get(NON_FINITE_KEY, ()))
         return saved_cursor["cursor"]
 
@@ -113,7 +117,8 @@ class Snapshots:
         session = self._session
         check_accelerate_size(session.assignment.world_size)
         cursor = {IMPORTS_KEY: session.program.capture_record(), "cursor": cursor}
-        cursor |= self._phases.encode_records()
+        self._consent.check_defects()
+        cursor |= self._phases.encode_records() | self._consent.encode_record()
         if lasting_values := session.finiteness.save_state():
             cursor[NON_FINITE_KEY] = lasting_values
         return self._state.capture_snapshot(cursor)

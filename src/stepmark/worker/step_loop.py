@@ -28,6 +28,7 @@ from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.codec.generators import get_global_states, set_global_states
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
+from stepmark.worker.change_consent import ChangeConsent
 from stepmark.worker.compiled_code import check_compilations, clear_compiled_code
 from stepmark.worker.input_changes import check_input
 from stepmark.worker.loop_options import LoopOptions
@@ -81,6 +82,7 @@ class StepLoop(Generic[BatchT]):
         self._replay: ReplayCheck = (
             previous._replay if previous else ReplayCheck(session, state, self._unverified_keys)
         )
+        self._consent: ChangeConsent = previous._consent if previous else ChangeConsent(session)
         phases, replay = self._phases, self._replay
         if self.is_last_phase:
             phases.check_last_phase()
@@ -91,9 +93,18 @@ class StepLoop(Generic[BatchT]):
         session.cleanup.callback(set_state_test, None)
         fingerprint = self._open_later_source() if previous else self._open_first_source()
         phases.begin_phase(state, fingerprint, source.get_step_count(), get_packed_epochs(source))
-        self._snapshots = Snapshots(session, state, phases)
+        self._snapshots = Snapshots(session, state, phases, self._consent)
         rules = ReshardingRules(options.replicated_keys, options.reshard)
         self._start_source(self._snapshots.restore_checkpoint(rules))
+        if not self._is_skipped and (self._is_restored or not previous):
+            self._consent.check_names()
+            saved = (
+                phases.saved.input_fingerprint
+                if previous and phases.saved
+                else assignment.input_fingerprint
+            )
+            self._consent.check_dataset(saved, fingerprint)
+            self._consent.check_defects()
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
         if self._is_restored:
             replay.record_restored_state(has_steps=not self._is_skipped)

@@ -78,3 +78,26 @@ def test_unverified_resume_refuses_a_change_of_the_state_before_the_first_batch(
     assert "--allow-change setup" in job.run(exit_code=1, allow_change="state", **options)
     job.run(allow_change="setup", **options)
     assert read_lines(job) == [11, 12, 11, 12]
+
+
+def test_repeated_option_accepts_no_second_change_of_the_dataset(job):
+    def run_with_change(old, new, max_steps, allow_change, exit_code=0):
+        path = job.directory / "000.jsonl"
+        path.write_text(path.read_text().replace(old, new, 1))
+        job.configure(batch_size=4, max_steps=max_steps)
+        return job.run(exit_code=exit_code, allow_change=allow_change, **OPTIONS)
+
+    run_with_change("", "", 1, [])
+    run_with_change("1", "2", 2, ["dataset"])
+    run_with_change("", "", 3, ["dataset"])
+    log = run_with_change("3", "4", 4, ["dataset"], exit_code=1)
+    assert "this command may be stale" in log and "--allow-change dataset@3" in log
+    run_with_change("", "", 4, ["dataset@3"])
+    assert {step for step, _, _ in read_lines(job)} == {0, 1, 2, 3}
+
+
+def test_misspelled_name_of_a_change_is_refused(job):
+    job.configure(batch_size=4, max_steps=1)
+    log = job.run(exit_code=1, allow_change=["msgspec", "datset"], **OPTIONS)
+    assert "--allow-change datset names no setting and no library" in log
+    job.run(allow_change=["msgspec", "state:key", "workers@3"], **OPTIONS)

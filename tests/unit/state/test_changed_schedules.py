@@ -1,6 +1,8 @@
-"""A restore never calls the function of a LambdaLR, and a saved rate of 0 needs an option."""
+"""A restore never calls the function of a LambdaLR, and a changed one needs an option."""
 
+import contextlib
 import copy
+import math
 import random
 from argparse import Namespace
 from functools import partial
@@ -14,6 +16,8 @@ from tests.unit.state.helpers import LocalWorker
 torch = pytest.importorskip("torch")
 schedulers = torch.optim.lr_scheduler
 ZERO_RATE_REFUSAL = r"'optimizer' has the saved learning rate 0.*--allow-change state"
+FUNCTION_REFUSAL = r"the function of the scheduler at state key 'scheduler'.*--allow-change state"
+DECAY_STEPS = 8
 
 
 class Decay:
@@ -145,7 +149,8 @@ def test_unrelated_change_keeps_a_rate_whose_input_has_changed_since(source):
                 scheduler.last_epoch = -1
         return state["rates"]
 
-    assert LocalWorker(3, [2]).run_job(train) == LocalWorker(3).run_job(train)
+    worker = LocalWorker(3, [2], accepted_changes=["state"] * (source == "state"))
+    assert worker.run_job(train) == LocalWorker(3).run_job(train)
 
 
 def test_extended_chained_schedule_is_refused():
@@ -164,9 +169,50 @@ def test_extended_chained_schedule_is_refused():
         LocalWorker(3, [2]).run_job(train)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
 def test_changed_schedule_replaces_a_positive_rate():
-    assert LocalWorker(2, [1]).run_job(list_rates, CONSTANT_SCHEDULES["partial"], 4) == [1, 0.75]
+    def train(worker, assigns_rate):
+        worker.program, step_count = str(worker.generation), 2 * worker.generation
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
+        scheduler = schedulers.LambdaLR(optimizer, partial(compute_decay, step_count=step_count))
+        state, (group,) = {"optimizer": optimizer, "scheduler": scheduler}, optimizer.param_groups
+        for step in worker.steps(state := state | {"rates": []}):
+            if assigns_rate and step == 1:
+                group["lr"] = group["initial_lr"] * scheduler.lr_lambdas[0](scheduler.last_epoch)
+            state["rates"].append(group["lr"])
+            optimizer.step()
+            scheduler.step()
+        return state["rates"]
+
+    with pytest.raises(MismatchError, match=FUNCTION_REFUSAL):
+        LocalWorker(2, [1]).run_job(train, False)
+    assert create_worker(2, [1]).run_job(train, True) == [1, 0.75]
+
+
+@pytest.mark.parametrize("is_sequential", [False, True])
+@pytest.mark.parametrize("name", CONSTANT_SCHEDULES)
+def test_changed_function_at_a_positive_rate_is_refused(name, is_sequential):
+    worker = LocalWorker(2, [1], accepted_changes=["state:scheduler"])
+    with pytest.raises(MismatchError, match=FUNCTION_REFUSAL):
+        worker.run_job(list_rates, CONSTANT_SCHEDULES[name], 4, is_sequential)
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_function_of_numbers_is_compared_through_its_globals(is_changed, monkeypatch):
+    def train(worker):
+        worker.program = str(worker.generation)
+        monkeypatch.setitem(globals(), "DECAY_STEPS", 8 + is_changed * worker.generation)
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
+        scheduler = schedulers.LambdaLR(
+            optimizer, lambda i: math.cos(compute_decay(i, DECAY_STEPS))
+        )
+        state = {"optimizer": optimizer, "scheduler": scheduler}
+        for _ in worker.steps(state, save_variables=False):
+            optimizer.step()
+            scheduler.step()
+
+    refusal = pytest.raises(MismatchError, match=FUNCTION_REFUSAL)
+    with refusal if is_changed else contextlib.nullcontext():
+        LocalWorker(3, [2]).run_job(train)
 
 
 def test_unrelated_change_at_rate_zero_keeps_the_generator_of_a_partial():
@@ -205,7 +251,7 @@ def test_extension_keeps_the_rate_of_a_finished_warmup():
                 warmup.step()
         return optimizer.param_groups[0]["lr"]
 
-    assert LocalWorker(6, [5]).run_job(train) == 1
+    assert create_worker(6, [5]).run_job(train) == 1
 
 
 def test_extended_schedule_that_reads_state_is_refused():

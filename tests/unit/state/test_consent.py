@@ -3,6 +3,7 @@
 import collections
 import random
 import time
+from argparse import Namespace
 
 import numpy as np
 import pytest
@@ -125,7 +126,6 @@ def test_modules_and_parameter_groups_need_no_option():
     assert resume_job(train, 1, 2) == LocalWorker(6).run_job(train, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reordered_list_exchanges_values")
 def test_reordered_layers_keep_their_values():
     torch = pytest.importorskip("torch")
 
@@ -135,4 +135,73 @@ def test_reordered_layers_keep_their_values():
             heads[names.index("gains")].weight.data += 1
         return heads[names.index("gains")].weight.item()
 
-    assert resume_job(train, ["gains", "losses"], ["losses", "gains"]) == 6
+    with pytest.raises(MismatchError, match=r"2 names of names another order.*'heads'"):
+        resume_job(train, ["gains", "losses"], ["losses", "gains"])
+    assert resume_job(train, ["gains", "losses"], ["gains", "losses"]) == 6
+
+
+@pytest.mark.parametrize(
+    "create_settings",
+    [
+        lambda names: Namespace(tasks=names),
+        lambda names: Namespace(tasks=",".join(names)),
+        lambda names: {"data": {"tasks": dict.fromkeys(names, 1.0)}},
+    ],
+)
+def test_reordered_names_in_settings_need_a_confirmation(create_settings):
+    def train(worker, settings):
+        weights = [np.random.rand(2) for _ in range(3)]
+        return keep_state(worker, {"model": {"weights": weights}})
+
+    old, new = create_settings(["a", "b", "c"]), create_settings(["b", "a", "c"])
+    with pytest.raises(MismatchError, match=r"tasks another order.*'model/weights'"):
+        resume_job(train, old, new)
+    resume_job(train, old, new, ["state"])
+    resume_job(train, *(create_settings(names) for names in (["a", "b"], ["b", "a"])))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reordered_list_exchanges_values")
+def test_layers_that_a_changed_index_selects_keep_their_values():
+    torch = pytest.importorskip("torch")
+
+    def train(worker, gains_index):
+        heads = torch.nn.ModuleList(torch.nn.PReLU(init=0) for _ in range(2))
+        for _ in worker.steps({"heads": heads}):
+            heads[gains_index].weight.data += 1
+        return heads[gains_index].weight.item()
+
+    assert resume_job(train, 0, 1) == 6
+
+
+@pytest.mark.parametrize("padding_count", [0, 1500])
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("create_total", [int, lambda: np.zeros(())])
+def test_renamed_key_is_refused_unless_its_earlier_name_is_given(
+    create_total, is_nested, padding_count
+):
+    def train(worker, name):
+        totals = {name: create_total()} | {f"constant{i}": 0 for i in range(padding_count)}
+        for _ in worker.steps({"totals": totals} if is_nested else totals):
+            totals[name] += 1
+        return totals[name]
+
+    option = "state:totals/count" if is_nested else "state:count"
+    with pytest.raises(MismatchError, match=f"Keep the earlier name.*--allow-change {option}$"):
+        resume_job(train, "count", "total", ["state"])
+    assert resume_job(train, "count", "total", [option]) == 3
+    assert resume_job(train, "count", "count") == 6
+
+
+def test_renamed_attribute_is_refused_and_a_removed_one_is_not():
+    torch = pytest.importorskip("torch")
+
+    def train(worker, names):
+        vars(model := torch.nn.Linear(1, 1)).update(dict.fromkeys(names, 0))
+        for _ in worker.steps({"model": model}):
+            vars(model).update({name: vars(model)[name] + 1 for name in names})
+        return vars(model)[names[0]]
+
+    with pytest.raises(MismatchError, match=r"lack state key 'model<attributes>/count'"):
+        resume_job(train, ["count"], ["total"])
+    assert resume_job(train, ["count"], ["total"], ["state:model<attributes>/count"]) == 3
+    assert resume_job(train, ["count", "total"], ["count"]) == 6

@@ -210,4 +210,5 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
     paths = ["", *(path for path, _ in origins.list_attributes(graph))]
     structure.outlines = {path: data for path in paths if (data := origins.outlines.get(path))}
     structure.attributes, structure.portable_paths = graph.tables, origins.encoded_portable_paths
+    structure.attribute_names = origins.attribute_names
     return graph, structure

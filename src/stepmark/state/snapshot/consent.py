@@ -24,21 +24,35 @@ class Consent:
 
     def check_replacements(self, paths: Collection[str]) -> None:
         """Refuse to replace the saved values at `paths`, unless `state:KEY` covers each."""
-        refused = [
+        if refused := self._select_refused(paths):
+            raise MismatchError(
+                f"the changed arguments or code start state key {format_keys(refused)} at another "
+                "value. If each start draws it anew, as for a seed or a run id, set it to the "
+                "saved value, which stepmark.load_state returns. To replace the saved value, add "
+                + _format_options(refused)
+            )
+
+    def check_renames(self, paths: Collection[str]) -> None:
+        """Refuse to give up the saved values at `paths` for new keys, unless `state:KEY` does."""
+        if refused := self._select_refused(paths):
+            raise MismatchError(
+                f"the changed arguments or code lack state key {format_keys(refused)}, and have a "
+                "new key beside it, which would keep its initial value. Keep the earlier name. If "
+                f"the new key should not get the saved value, add {_format_options(refused)}"
+            )
+
+    def _select_refused(self, paths: Collection[str]) -> list[str]:
+        return [
             path
             for path in dict.fromkeys(paths)
             if not any(is_subpath(path, key) if key else not path for key in self._keys)
         ]
-        if not refused:
-            return
-        top_keys = (re.sub(r"(?<=.)[/\[<].*", "", path) for path in refused)
-        keys = dict.fromkeys(top_keys if refused[_MAX_LISTED_KEYS:] else refused)
-        options = " ".join(f"--allow-change {shlex.quote(_KEY_PREFIX + key)}" for key in keys)
-        raise MismatchError(
-            f"the changed arguments or code start state key {format_keys(refused)} at another "
-            "value. If each start draws it anew, as for a seed or a run id, set it to the saved "
-            f"value, which stepmark.load_state returns. To replace the saved value, add {options}"
-        )
+
+
+def _format_options(paths: list[str]) -> str:
+    top_keys = (re.sub(r"(?<=.)[/\[<].*", "", path) for path in paths)
+    keys = dict.fromkeys(top_keys if paths[_MAX_LISTED_KEYS:] else paths)
+    return " ".join(f"--allow-change {shlex.quote(_KEY_PREFIX + key)}" for key in keys)
 
 
 def format_keys(keys: list[str]) -> str:

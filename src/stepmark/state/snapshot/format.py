@@ -160,6 +160,12 @@ class Structure(_CommonFields):
     optimizer_layouts: dict[Index, dict[str, OptimizerContainer]] = {}
     # The changed hooks, the placeholders and the locals that this or an earlier snapshot omits.
     omitted_names: list[str] = []
+    # By variable, the length and a digest of the order of each list of names. See name_orders.py.
+    name_orders: dict[str, tuple[int, int]] = {}
+    # By origin, the unqualified names of the initial attributes of an object and its submodules.
+    attribute_names: dict[str, list[str]] = {}
+    # By the origin of a scheduler, a digest of its functions if they can be compared.
+    schedule_digests: dict[str, int | None] = {}
 
 
 class StructureV1(_CommonFields):

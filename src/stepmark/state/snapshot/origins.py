@@ -101,6 +101,11 @@ class Origins:
             path: encode(value, graph.attributes_start)
             for path, value in self.list_attributes(graph)
         }
+        self.attribute_names = {
+            origin: sorted({name.rpartition(".")[2] for name in owner.read_attributes()})
+            for owner in graph.owners
+            if (origin := self.find_path(owner.root))
+        }
         paths = find_portable_paths(graph.nodes, self.target.root, graph.tables)
         self.portable_paths = {origin: paths[origin] for origin in self.objects if origin in paths}
         encoded = isal_zlib.compress(msgspec.msgpack.encode(self.portable_paths), 1)

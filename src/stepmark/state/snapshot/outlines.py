@@ -98,6 +98,16 @@ class Outliner:
         self.indexes[id(outline)] = index
         return outline
 
+    def read_key(self, outline: Outline, position: int) -> Any:
+        """Return the key of an entry if it is a plain scalar, and otherwise None."""
+        if outline.packed:
+            keys = unpack_entries(outline.packed, outline.items)[0]
+        elif (index := self.indexes.get(id(outline))) is None:
+            keys = outline.keys  # It lies inside packed contents.
+        else:
+            keys = self._nodes[index].keys  # type: ignore[union-attr]
+        return keys[position] if type(keys[position]) in (str, int) else None
+
 
 def hash_scalar(value: object) -> Digest:
     return Digest(xxhash.xxh3_64_intdigest(_encode(value)))

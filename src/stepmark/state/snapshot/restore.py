@@ -106,7 +106,7 @@ class StateRestore:
                 is_unknown and not consent.accepts_program
             )
             if is_changed:
-                consent.check_replacements(self._merge_settings(is_confirmed))
+                self._merge_settings(consent, is_confirmed)
             if is_changed and not is_confirmed:
                 check_list_orders(structure, buffer, self._read_bytes, origins)
             with self._preserve_optimizer_containers(state):
@@ -145,12 +145,12 @@ class StateRestore:
         is_unchanged = structure.program == self._origins.program
         return self._origins.select_moved_paths(paths) if is_unchanged else paths
 
-    def _merge_settings(self, is_confirmed: bool) -> list[str]:
-        """Prepare the changed initial values, and return the key paths that they would replace."""
+    def _merge_settings(self, consent: Consent, is_confirmed: bool) -> None:
+        """Prepare the changed initial values, and refuse those that lack consent."""
         structure, target = self.structure, self._origins.target
         if not structure.outlines:
             check_changed_program(structure, target, is_confirmed)
-            return []
+            return
         merge = Merge(
             target.graph, Outliner(structure.nodes, self._read_bytes), self._resharded_keys
         )
@@ -166,6 +166,9 @@ class StateRestore:
         for table in structure.attributes:
             node = structure.nodes[table.values[0]]
             new_origin = self._origins.find_path(self._targets.get(table.owner))
+            new_names = set(self._origins.attribute_names.get(new_origin or "", ()))
+            saved_names = structure.attribute_names.get(structure.origins.get(table.owner, ""))
+            has_new_name = not new_names.issubset(saved_names or new_names)
             for position, (key, saved) in enumerate(zip(node.keys, node.items, strict=True)):
                 name = key if type(key) is str else self._read_bytes(key).decode()
                 path = join_attribute_path(structure.origins.get(table.owner, ""), name)
@@ -174,13 +177,16 @@ class StateRestore:
                     values = structure.outlines[path], new_values[new_path], saved
                     for value in merge.merge_root(path, *values, target.graph.attributes_start):
                         merge.edits.setdefault(table.values[0], Edit()).replaced[position] = value
+                elif path in structure.outlines and has_new_name:
+                    merge.renamed_keys.append(path)
         self._builder.edits = merge.edits
         self._builder.kept_indexes = {
             index
             for index, path in merge.replaced_paths.items()
             if index in self._targets and is_subpath(structure.origins[index], path)
         }
-        return merge.replaced_keys
+        consent.check_replacements(merge.replaced_keys)
+        consent.check_renames(merge.renamed_keys)
 
     def _read_bytes(self, value: Value) -> bytes:
         node: Any = self.structure.nodes[get_node_index(value)]

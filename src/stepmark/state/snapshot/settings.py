@@ -80,12 +80,15 @@ class Merge:
         edits: By the index of a saved node.
         replaced_paths: By the index of a saved node, the path of a replaced value that contains it.
         replaced_keys: The path of each replaced value. Each needs the user's consent.
+        renamed_keys: The path of each value that steps may have changed, and whose key the
+            program lacks while it has a new one in that container. Each needs consent too.
     """
 
     def __init__(self, graph: Graph, saved: Outliner, skipped_paths: Collection[str] = ()) -> None:
         self.edits: dict[int, Edit] = {}
         self.replaced_paths: dict[int, str] = {}
         self.replaced_keys: list[str] = []
+        self.renamed_keys: list[str] = []
         self._schedule_paths: list[str] = []
         self._graph, self._saved, self._skipped_paths = graph, saved, skipped_paths
 
@@ -171,6 +174,9 @@ class Merge:
             initial = convert_to_hashable(base[key][1])
             if initial == convert_to_hashable(saved[key][1]) and not has_data(initial):
                 edit.removed.add(saved[key][0])
+            elif edit.added and kind in _NAMED_KINDS:
+                name = self._saved.read_key(outlines[2], saved[key][0])
+                self.renamed_keys.append(path if name is None else join_path(path, name))
         # A new key replaces nothing, and neither does the removal of a key from `state` itself.
         if path and (edit.removed or (edit.added and kind not in _NAMED_KINDS)):
             self._add_replaced_key(path)
