@@ -27,7 +27,7 @@ from stepmark.protocol.control import (
     RecordRequest,
     StatusRequest,
 )
-from stepmark.protocol.logs import MAX_EVENT_LOG_BYTES, append_to_log
+from stepmark.protocol.logs import MAX_EVENT_LOG_BYTES, append_line
 from stepmark.protocol.relay import MachineReport, StorageReply
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
@@ -205,7 +205,7 @@ class CoordinatorNode:
             return
         try:
             path, data = Path(self._config.run_dir, EVENT_LOG_NAME), msgspec.json.encode(entry)
-            append_to_log(path, data + b"\n", MAX_EVENT_LOG_BYTES, must_sync=True)
+            append_line(path, data, MAX_EVENT_LOG_BYTES, must_sync=True)
         except OSError as error:
             logger.warning("cannot write the event log: %s", error)
 

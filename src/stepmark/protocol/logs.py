@@ -63,11 +63,22 @@ def append_to_log(
     return is_full
 
 
+def append_line(
+    path: Path, line: bytes, max_bytes: int, must_sync: bool = False, header: bytes = b""
+) -> None:
+    """Like append_to_log. A full disk may have torn the last line, which must not swallow line."""
+    is_torn = False
+    with suppress(OSError), path.open("rb") as log:
+        log.seek(-1, os.SEEK_END)
+        is_torn = log.read() != b"\n"
+    append_to_log(path, b"\n" * is_torn + line + b"\n", max_bytes, must_sync, header)
+
+
 def append_entry(run_dir: str, entry: LogEntry, must_rotate: bool = False) -> None:
     """The entries rotate with the plain log. A file with a predecessor starts with a newline."""
     (directory := Path(run_dir, ENTRY_DIRECTORY_NAME)).mkdir(exist_ok=True)
-    path, data = directory / f"rank-{entry.rank}.jsonl", msgspec.json.encode(entry) + b"\n"
-    append_to_log(path, data, 0 if must_rotate else MAX_ENTRY_FILE_BYTES, header=b"\n")
+    path, data = directory / f"rank-{entry.rank}.jsonl", msgspec.json.encode(entry)
+    append_line(path, data, 0 if must_rotate else MAX_ENTRY_FILE_BYTES, header=b"\n")
 
 
 def read_entry_files(run_dir: str | Path, rank: int | None) -> Iterator[bytes]:

@@ -21,6 +21,15 @@ def test_log_keeps_its_newest_lines_in_two_files(tmp_path):
     assert contents == {"events.jsonl.1": b"96\n97\n98\n", "events.jsonl": b"99\n"}
 
 
+def test_torn_line_does_not_swallow_the_next_entry(tmp_path):
+    entry = logs.LogEntry(1.0, "host", 0, 1, 5, "text\n")
+    logs.append_entry(str(tmp_path), entry)
+    path = tmp_path / "log-entries/rank-0.jsonl"
+    path.write_bytes((line := path.read_bytes())[:10])
+    logs.append_entry(str(tmp_path), entry)
+    assert path.read_bytes() == line[:10] + b"\n" + line
+
+
 def test_reader_gets_the_intact_entries_of_the_reachable_machines(tmp_path, capsys):
     entries = [logs.LogEntry(1.0, "host", rank, 1, 5, "text\n") for rank in (1, 10)]
     for entry in entries:
