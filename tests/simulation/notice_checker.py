@@ -19,6 +19,7 @@ SLACK_TIMEOUTS = 2
 SLACK_ROUND_TRIPS = 12
 """A notice suffices if it lasts for TRANSFER_FACTOR transfers of the needed objects, and for
 these failure timeouts and round trips to the leader."""
+ROUND_TRIPS_PER_REWRITE = 3
 DETECTION_TIMEOUTS = 4
 """Until the leader has given up on a silent machine, or has been replaced."""
 IDLE_TIMEOUTS = 4
@@ -91,12 +92,14 @@ class NoticeChecker:
         """A fault may undo the transfers so far."""
         cluster = self._cluster
         seconds = (detection_timeouts + SLACK_TIMEOUTS) * cluster.config.failure_timeout
-        seconds += SLACK_ROUND_TRIPS * self._get_leader_delay()
-        self._fault = now, transfer_seconds = cluster.loop.now, self.compute_transfer_seconds()
+        now, (transfer_seconds, round_count) = cluster.loop.now, self._estimate_transfer()
+        round_trip_count = SLACK_ROUND_TRIPS + ROUND_TRIPS_PER_REWRITE * round_count
+        seconds += round_trip_count * self._get_leader_delay()
+        self._fault = now, transfer_seconds
         self._safe_time = max(self._safe_time, now + seconds + TRANSFER_FACTOR * transfer_seconds)
 
-    def compute_transfer_seconds(self) -> float:
-        """Return the time in which the remaining links can read and store the needed objects."""
+    def _estimate_transfer(self) -> tuple[float, int]:
+        """Return the time to read and store the needed objects, and their number for each agent."""
         cluster, absent = self._cluster, self.list_leaving_nodes()
         objects = [
             s for s in list_resume_objects(self._record) if count_spare_fragments([s], absent) < 0
@@ -108,7 +111,8 @@ class NoticeChecker:
         agent_count = max(1, sum("agent" in host.roles for host in hosts))
         size = max(sizes, default=0)
         rounds = math.ceil(sum(sizes) / size / agent_count) if size else 0
-        return rounds * size * (1 + expansion) / min(map(cluster.links.get_rate, cluster.hosts))
+        seconds = rounds * size * (1 + expansion) / min(map(cluster.links.get_rate, cluster.hosts))
+        return seconds, math.ceil(len(sizes) / agent_count)
 
     def observe_commit(self, record: ControlRecord) -> None:
         """A notice must never be worse than a kill, which would have prevented this commit."""
@@ -177,7 +181,8 @@ class NoticeChecker:
         notice_time = time - DELIVERY_SECONDS - self._get_leader_delay()
         if self._partition_end > notice_time:
             notice_time = min(notice_time, self._partition_start - DELIVERY_SECONDS)
-        loss_time = notice_time - self._cluster.config.failure_timeout
+        # A leader counts silence only while it runs.
+        loss_time = notice_time - (1 + self.pause_seconds) * self._cluster.config.failure_timeout
         return {
             *(node for node, start_time in self._notice_times.items() if start_time < notice_time),
             *(node for node, start_time in self._loss_times.items() if start_time < loss_time),

@@ -9,7 +9,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from stepmark.reader.run_directory import read_launch_info
+from stepmark.reader.run_directory import read_launch_info, read_stored_vote
 from tests.cluster.acceptance.machines import Machines
 from tests.cluster.acceptance.support import JOB_DIRECTORY, list_descendants
 from tests.cluster.harness import kill_launchers, read_command_output, run_command, wait_until
@@ -177,6 +177,18 @@ def test_machine_that_missed_the_end_does_not_end_the_next_launch(machines):
     machines.hold_at(None)
     machines.wait(0, range(1, 5))
     assert max(machines.list_executed_steps()) == 59
+
+
+def test_machine_without_storage_and_agents_reports_that_the_job_has_finished(machines):
+    def count_launchers():
+        _, record = read_stored_vote(get_directory(machines, 0))
+        return len(record.launch.launch_ids)
+
+    run_until_commit(machines, range(3))
+    machines.start([3], *OPTIONS, "--no-storage", "--agents", 0, workers=1)
+    wait_until(lambda: count_launchers() == 4, machines.read_logs)
+    machines.hold_at(None)
+    machines.wait(0)
 
 
 @pytest.mark.parametrize("has_sigterm", [False, True])
