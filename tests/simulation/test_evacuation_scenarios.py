@@ -4,6 +4,7 @@ import pytest
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
+from stepmark.quorum.record import has_majority
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.domain_faults import assign_domains
 from tests.simulation.notice_faults import create_notice, send_notice
@@ -211,17 +212,18 @@ def test_last_checkpoint_is_not_confined_to_the_machines_whose_sigterm_comes_las
     assert len(cluster.checker.newest.checkpoints[-1].parts[3].base.holders) == 8
 
 
-def test_sigterm_to_all_machines_commits_at_once_after_a_loss():
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_sigterm_to_all_machines_commits_at_once_after_a_loss(is_silent):
     cluster = start_machines(12, 3, options={"checkpoint_steps": 10})
     rank_hosts = [find_agent(cluster, rank).host for rank in range(3)]
     for host in [host for host in cluster.hosts[3:] if host not in rank_hosts][:3]:
-        for node in list(host.processes.values()):
+        for node in () if is_silent else list(host.processes.values()):
             cluster.crash_node(node)
         cluster.destroy_host(host)
     cluster.run_for(FAILURE_TIMEOUT / 5)
     step = cluster.get_committed_step()
     signal_hosts(cluster, cluster.hosts)
-    cluster.run_until(lambda: cluster.checker.newest.outcome, 1.5 * FAILURE_TIMEOUT)
+    cluster.run_until(lambda: cluster.checker.newest.outcome, (1.5 + is_silent) * FAILURE_TIMEOUT)
     assert cluster.get_committed_step() > step
 
 
@@ -265,6 +267,36 @@ def test_two_remaining_machines_are_told_which_vote_a_restart_needs():
     cluster.relaunch_job(accept_bare_majority=True)
     cluster.run_to_end()
     assert cluster.checker.newest.membership.parity_count == 2
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+@pytest.mark.parametrize("waves", [((3, 4), (2,)), ((4,), (2, 3))])
+def test_second_wave_of_notices_leaves_two_machines_with_a_majority(waves, is_served):
+    cluster = start_machines(5, 2, step_count=14 if is_served else 300)
+    if is_served:
+        cluster.run_to_end()
+        serve_job(cluster)
+    first, second = ([cluster.hosts[index] for index in wave] for wave in waves)
+    reclaim_hosts(cluster, first)
+    cluster.run_for(LONG_WAIT_SECONDS if is_served else FAILURE_TIMEOUT / 2)
+    reclaim_hosts(cluster, second)
+    assert not list_unreadable_keys(cluster, cluster.checker.live_objects.values())
+    assert has_majority(cluster.checker.newest, {h.disk.state.node_id for h in cluster.hosts})
+    assert "data" not in getattr(cluster.checker.newest.outcome, "message", "")
+
+
+def test_evacuation_outlasts_a_short_silence_of_a_remaining_machine():
+    cluster = start_machines(5, 5)
+    slow_down_rewrites(cluster, FAILURE_TIMEOUT / 2)
+    cluster.send_command(Command("stop"))
+    signal_hosts(cluster, hosts := cluster.hosts[2:])
+    cluster.run_until(lambda: cluster.find_leader().machine.leader.evacuation.is_waiting)
+    silent = next(host for host in cluster.hosts[:2] if host is not cluster.find_leader().host)
+    partition = cluster.partition_network([silent])
+    cluster.run_for(1.3 * FAILURE_TIMEOUT)
+    cluster.network.partitions.remove(partition)
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert can_resume_without(cluster, hosts)
 
 
 def test_serving_machines_are_told_that_a_restart_needs_their_votes():

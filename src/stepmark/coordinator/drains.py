@@ -8,7 +8,7 @@ the job cannot afford it, the job stops, and evacuation.py delays that until the
 """
 
 from collections.abc import Collection, Iterable, Sequence, Set
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -66,6 +66,8 @@ class Drains:
         """From this attempt on, no placement has a node of the plan."""
         self._released_nodes: Set[int] = frozenset()
         """They have left a served job without an evacuation, and may still look live."""
+        self._receivers: dict[int, NodeInfo] = {}
+        """The storage nodes that stay. One that has been live during the notice may be silent."""
         self._is_starting = True
         """Live nodes may have yet to connect to this coordinator."""
 
@@ -84,6 +86,7 @@ class Drains:
         previous, self.plan = self.plan, plan._replace(signalled_launchers=launchers)
         if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
             self._first_attempt = next_attempt
+        self._receivers = self._receivers if self.plan.has_deadline else {}
         storage = self._registry.storage
         self.drained_nodes = {
             node
@@ -174,21 +177,27 @@ class Drains:
             plan = self._create_plan(record, chosen)
             return plan._replace(signalled_nodes=signalled, has_deadline=bool(signalled))
         forced_requests = [request for request in requests if request.is_forced]
-        if not (signalled and self._can_evacuate(record, chosen + forced_requests)):
+        cause = self._find_evacuation_cause(record, chosen + forced_requests) if signalled else None
+        if cause is None:
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
             return plan._replace(must_stop=is_stopping or not is_ending, signalled_nodes=signalled)
-        cutoff_time = now - NOTICE_SPREAD_HEARTBEATS * self._context.config.heartbeat_seconds
-        recent = set(operations.list_drains(cutoff_time)).intersection(chosen)
+        config = self._context.config
+        spread_seconds = NOTICE_SPREAD_HEARTBEATS * config.heartbeat_seconds
+        if (
+            cause == "votes"
+        ):  # They move quickly, and SIGTERM may be reaching one machine at a time.
+            spread_seconds = config.failure_timeout
+        recent = set(operations.list_drains(now - spread_seconds)).intersection(chosen)
         chosen = [drain for drain in chosen if drain not in recent]
         if self._may_leave_served_job(record, signalled):
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
             if not recent:
                 self._released_nodes = signalled
                 return plan._replace(signalled_nodes=signalled)
-        elif not is_ending and self._may_proceed_without_spares(record, chosen):
+        elif not is_ending and cause == "data" and self._may_proceed_without_spares(record, chosen):
             plan = self._create_plan(record, chosen)
         else:
-            plan = self._create_evacuation_plan(record, chosen)
+            plan = self._create_evacuation_plan(record, chosen, may_remove_votes=not recent)
             plan = plan._replace(must_stop=is_stopping or not is_ending)
         return plan._replace(
             signalled_nodes=signalled, has_deadline=True, has_recent_notice=bool(recent)
@@ -216,16 +225,19 @@ class Drains:
             for stored in record.iterate_objects()
         )
 
-    def _create_evacuation_plan(self, record: ControlRecord, drains: Sequence[Drain]) -> DrainPlan:
+    def _create_evacuation_plan(
+        self, record: ControlRecord, drains: Sequence[Drain], may_remove_votes: bool
+    ) -> DrainPlan:
         """The job ends, so only disks leave. The others must be a quorum after their restart."""
         plan = self._create_plan(record, [drain for drain in drains if drain.is_complete])
         leaving = self._find_live_nodes(drains)
         remaining = self._registry.get_acceptors().keys() - leaving.keys()
         storage_count = len(remaining.intersection(self._registry.storage))
+        may_remove_votes &= storage_count >= MIN_EVACUATION_DOMAINS
         lacks_quorum = not has_quorum(record, dict.fromkeys(remaining, False))
         if storage_count < MINIMUM_VOTERS:  # One signalled node keeps its vote.
             lacks_quorum = not has_majority(record, remaining)
-        if lacks_quorum or not self._can_store(record, remaining):
+        if may_remove_votes and (lacks_quorum or not self._can_store(record, remaining)):
             # The tolerance follows the voters. An absent voter would be needed for the restart.
             removed = record.get_members() - remaining
             plan = plan._replace(removed_nodes=frozenset(removed), needs_other_voters=lacks_quorum)
@@ -245,25 +257,44 @@ class Drains:
         domains = (nodes[node].info.failure_domain for node in node_ids if node in nodes)
         return tolerance.count_fragments(domains) > tolerance.parity_count
 
-    def _can_evacuate(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
-        """Two domains lower the parity to 1, so only data that would be lost moves to them."""
+    def _find_evacuation_cause(
+        self, record: ControlRecord, drains: Sequence[Drain]
+    ) -> Literal["data", "votes"] | None:
+        """Return None if the other machines cannot take the data, or need not.
+
+        Two machines mean a parity of 1 and three voters, so they take only what would be lost.
+        """
         launchers, parity_count = {d.launcher for d in drains}, record.membership.parity_count
-        domains = [
-            info.failure_domain
-            for role, info in self._list_remaining_nodes()
-            if role == "storage" and _get_launcher(info) not in launchers
-        ]
-        if len(set(domains)) < MIN_EVACUATION_DOMAINS:
-            return False
+        nodes, signalled = self._registry.storage, self._find_live_nodes(drains)
+        expected = {info.name for _, info in self._registry.list_expected_nodes()}
+        self._receivers = {
+            node: info
+            for node, info in (self._receivers | {n: r.info for n, r in nodes.items()}).items()
+            if info.name in expected and _get_launcher(info) not in launchers
+        }
+        if self._receivers.keys().isdisjoint(nodes):  # SIGTERM has reached every live machine.
+            self._receivers = {}
+        infos = [info for role, info in self._list_remaining_nodes() if role == "storage"]
+        domains = {
+            info.name: info.failure_domain
+            for info in (*infos, *self._receivers.values())
+            if _get_launcher(info) not in launchers
+        }
+        if len(set(domains.values())) < MIN_EVACUATION_DOMAINS:
+            return None
         if len(domains) > min(parity_count, RETAINED_PARITY_COUNT):
-            return True
-        nodes = self._registry.storage.keys()
-        remaining = nodes - self._find_live_nodes(drains)
-        # Serving machines that are ended one by one keep their disks.
-        if len(nodes - remaining - self._released_nodes) > parity_count:
-            return True
-        objects = () if record.outcome else record.iterate_objects()
-        return any(len(remaining.intersection(s.holders)) < s.data_count for s in objects)
+            return "data"
+        remaining = set(self._receivers)
+        if record.outcome:  # Serving machines that are ended one by one keep their disks.
+            names = record.membership.node_names
+            remaining.update(n for n in names.keys() - nodes.keys() if names[n] in expected)
+            remaining |= self._released_nodes & nodes.keys()
+        if len((nodes.keys() & signalled.keys()) - remaining) > parity_count or any(
+            len(remaining.intersection(stored.holders)) < stored.data_count
+            for stored in record.iterate_objects()
+        ):
+            return "data"
+        return None if has_majority(record, remaining) else "votes"
 
     def _list_remaining_nodes(self) -> list[tuple[Role, NodeInfo]]:
         """A node that has just exited counts if its launcher, which restarts it, is still live."""

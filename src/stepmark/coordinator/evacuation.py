@@ -36,11 +36,13 @@ class Evacuation:
         storage: StorageMap,
         plan: DrainPlan,
         is_moving_data: bool,
+        is_data_needed: bool,
         are_voters_changing: bool,
     ) -> None:
         """Call it before each write once the job has ended. record must be committed."""
         signalled = plan.signalled_nodes
-        self._needed_nodes = signalled and signalled & list_needed_nodes(record, storage)
+        holders = signalled if is_data_needed else frozenset()
+        self._needed_nodes = holders and holders & list_needed_nodes(record, storage)
         self._needed_voters = signalled and list_needed_voters(self._context, record, plan)
         is_pending = plan.has_deadline and bool(self._needed_nodes or plan.has_recent_notice)
         is_pending |= plan.needs_other_voters

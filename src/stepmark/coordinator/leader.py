@@ -132,6 +132,11 @@ class Leader:
     def is_evacuating(self) -> bool:
         return self.drains.plan.has_deadline and self.is_moving_data
 
+    @property
+    def needs_signalled_data(self) -> bool:
+        """Whether the signalled nodes' fragments must move, or are needed where they are."""
+        return self.drains.plan.has_deadline or (self.rewrites.plan.redundancy or 0) < 0
+
     def queue_edit(self, edit: Command) -> None:
         self._writer.checkpoint_index.queue_edit(edit)
 
@@ -462,6 +467,7 @@ class Leader:
                 self.storage,
                 self.drains.plan,
                 self.is_evacuating,
+                self.needs_signalled_data,
                 bool(self._membership.candidates or self.record.membership.next_voters),
             )
         inputs = WriteInputs(

@@ -118,7 +118,7 @@ def _add_needed_machines(
     if not plan.signalled_nodes:
         return status
     holders: set[int] = set()
-    if plan.has_deadline or (leader.rewrites.plan.redundancy or 0) < 0:
+    if leader.needs_signalled_data:
         holders = leader.storage.list_recoverable_holders(record)
     is_released = status.state in FINAL_STATES and not leader.evacuation.is_waiting
     voters = list_needed_voters(context, record, plan) if is_released else set()
