@@ -17,9 +17,9 @@ LAST_VERSION_WITH_TEXT = 2
 
 def replace_argument_text(part: memoryview) -> memoryview:
     """Return part itself, or a copy with the fingerprint that a restore would derive."""
-    state, output_tail, footer = split_part(part)
-    if not 0 < get_version(state) <= LAST_VERSION_WITH_TEXT:
+    if not 0 < get_version(part) <= LAST_VERSION_WITH_TEXT:
         return part
+    state, output_tail, footer = split_part(part)
     version, offset, size = locate_structure(state, len(state))
     program = decode_structure(state).program
     arguments, separator, code = program.rpartition(" ")
