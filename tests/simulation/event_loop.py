@@ -64,6 +64,8 @@ class Host:
     """With the buffers, it outlives an agent, but not a power loss."""
     slowness: float = 1.0
     has_target: bool = True
+    notice: Any = None
+    """The request of a launcher that got SIGTERM."""
     runs_workers: bool = True
     """False models --agents 0, with which the agent only repairs."""
     parent: "Host | None" = None

@@ -45,6 +45,11 @@ class RelayNode(Process):
         self.machine.handle_reply(self.read_clock(), AddressedReply(address, message))
         self._execute_actions(())
 
+    def answer_poll(self, poll):
+        reply = self.machine.handle_poll(self.read_clock(), poll)
+        self._execute_actions(())
+        return reply
+
     def handle_exit(self, node) -> None:
         self._execute_actions(self.machine.handle_exit(self.read_clock(), node.info.process_id))
 

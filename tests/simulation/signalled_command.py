@@ -18,8 +18,8 @@ def fetch_relayed_status(cluster, host: Host) -> JobStatus | None:
     """From its first poll on, the relay asks the leader for statuses."""
     if not (relay := host.relay):
         return None
-    poll = LauncherPoll(cluster.checker.newest.job_id)
-    return relay.machine.handle_poll(relay.read_clock(), poll).status
+    poll = LauncherPoll(cluster.checker.newest.job_id, host.notice)
+    return relay.answer_poll(poll).status
 
 
 class SignalledCommand(Process):
@@ -41,6 +41,7 @@ class SignalledCommand(Process):
         self._handle_exit = handle_exit
         launch_id = next(iter(host.processes.values())).info.launch_id
         self._launcher = notice.Launcher(host.name, launch_id, Path("/", host.name))
+        host.notice = self._launcher.create_stop_command()
         self._notice = notice.Notice(
             self.read_clock(), self._launcher, cluster.config.failure_timeout
         )
@@ -58,8 +59,7 @@ class SignalledCommand(Process):
             if network.can_connect(self.host, node.host)
         ]
         for node in nodes:  # A reply of the handshake precedes the request.
-            command = self._launcher.create_stop_command()
-            node.call_later(0.001 + network.get_delay(node), node.receive, None, command)
+            node.call_later(0.001 + network.get_delay(node), node.receive, None, self.host.notice)
         nodes = [node for node in nodes if node.is_running]
         first_delay = min(map(network.get_delay, nodes), default=0.0)
         timeout = min(REPLY_TIMEOUT_SECONDS, first_delay + LEADER_WAIT_SECONDS)

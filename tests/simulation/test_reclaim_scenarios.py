@@ -7,6 +7,7 @@ import pytest
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.protocol.control import Command
 from tests.simulation.notice_checker import count_spare_fragments, list_resume_objects
+from tests.simulation.notice_faults import create_notice
 from tests.simulation.packing_model import PackingModel
 from tests.simulation.random_faults import RECLAIM_SEEDS
 from tests.simulation.reclaim_cluster import (
@@ -18,7 +19,7 @@ from tests.simulation.reclaim_cluster import (
     create_settings,
 )
 from tests.simulation.scenario_steps import find_agent
-from tests.simulation.signalled_command import SignalledCommand
+from tests.simulation.signalled_command import SignalledCommand, fetch_relayed_status
 from tests.simulation.sweep import run_seed
 
 PART_SECONDS = 10.0
@@ -73,6 +74,18 @@ def test_commands_stay_while_an_overloaded_leader_moves_data(pause_seconds):
     cluster.overload_coordinator(cluster.find_leader(), pause_seconds)
     messages = reclaim_hosts(cluster, cluster.hosts[5:])
     assert all(message.endswith("is drained") for message in messages)
+
+
+def test_new_leader_learns_of_a_notice_before_the_launchers_poll_it():
+    cluster = start_fleet(8, 2, coordinators=1)
+    for host in (hosts := cluster.hosts[2:]):
+        host.notice = create_notice(host)
+        fetch_relayed_status(cluster, host)
+    cluster.crash_node(leader := cluster.find_leader())
+    cluster.start(leader.host)
+    cluster.run_until(lambda: (node := cluster.find_leader()) and node.get_status().has_quorum)
+    plan = cluster.find_leader().machine.leader.drains.plan
+    assert plan.signalled_nodes == {host.disk.state.node_id for host in hosts}
 
 
 def test_sigterm_to_all_machines_commits_a_long_upload_under_a_slow_leader():

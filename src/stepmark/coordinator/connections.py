@@ -47,6 +47,7 @@ class _Connection:
     """As last sent."""
     needs_status: bool = False
     lacks_base: bool = False
+    has_notice: bool = False
 
 
 class MachineConnections(Generic[KeyT]):
@@ -109,6 +110,9 @@ class MachineConnections(Generic[KeyT]):
                 continue
             self._routes.setdefault(process_id, key)
             is_urgent |= self._add_report(now, current, update.age_seconds)
+        if report.notice and not self._is_foreign(connection):
+            is_urgent |= machine.handle_message(now, report.notice) and not connection.has_notice
+            connection.has_notice = True
         if report.lacks_leader and not self._is_foreign(connection):
             self._stable_time, is_urgent = None, is_urgent or self._is_muted
         if is_due:

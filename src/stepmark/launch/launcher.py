@@ -128,7 +128,7 @@ class _StatusPoller:
                 break
             is_direct = self.include_nodes or self.commands
             was_silent = client.has_silent_coordinator()  # Its late reply may pass unnoticed.
-            if not is_direct and (status := self._fetch_relayed_status()):
+            if (status := self._fetch_relayed_status()) and not is_direct:
                 client.accept_status(status)
             elif not is_requested and time.monotonic() - reply_time < self._interval:
                 continue
@@ -151,7 +151,10 @@ class _StatusPoller:
             self._relay.close()
 
     def _fetch_relayed_status(self) -> JobStatus | None:
-        return self._relay.fetch_status(self.client.job_id) if self._relay else None
+        """It also hands the relay the notice, which then reaches a new leader with the reports."""
+        client = self.client
+        notice = next(map(client.address_command, self.commands), None) if client.job_id else None
+        return self._relay.fetch_status(client.job_id, notice) if self._relay else None
 
 
 def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:

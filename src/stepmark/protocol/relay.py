@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from stepmark.protocol.agent import AgentDirective, AgentReport
-from stepmark.protocol.control import JobStatus
+from stepmark.protocol.control import Command, JobStatus
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.quorum.messages import (
     FragmentsConfirmed,
@@ -81,6 +81,8 @@ class MachineReport(Struct, frozen=True, tag=True):
     """Of the processes whose new heartbeat is left out, which only a large job does."""
     renewal_age_seconds: float = 0.0
     """Of the oldest of those heartbeats."""
+    notice: Command | None = None
+    """The launcher's request after SIGTERM. So no leader knows the nodes without knowing that."""
 
 
 class RelayDirective(Struct, frozen=True, tag=True):

@@ -81,12 +81,7 @@ class ControlClient:
             if status is None:
                 return None
             self.job_id = status.job_id
-        commands = [
-            msgspec.structs.replace(
-                c, generation=c.generation or self._generation, job_id=self.job_id
-            )
-            for c in commands
-        ]
+        commands = list(map(self.address_command, commands))
         replies = self._find_leader([*commands, StatusRequest(include_nodes)], JobStatus)
         self._observe_replies(replies)
         return max(
@@ -100,6 +95,11 @@ class ControlClient:
             ),
             default=None,
         )
+
+    def address_command(self, command: Command) -> Command:
+        """Limit command to this job, and to the launch of the newest known generation."""
+        generation = command.generation or self._generation
+        return msgspec.structs.replace(command, generation=generation, job_id=self.job_id)
 
     def poll_status(self) -> JobStatus | None:
         """Like get_status without nodes, but ask no standby while the last leader has a quorum."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.control import CoordinatorList, JobStatus
+from stepmark.protocol.control import Command, CoordinatorList, JobStatus
 from stepmark.protocol.relay import (
     Delivery,
     MachineReport,
@@ -96,6 +96,7 @@ class RelayMachine:
         self._sample_seconds = _choose_sample_seconds(config)
         self._announced_addresses: tuple[Address, ...] = ()
         self._has_launcher = False
+        self._notice: Command | None = None
         self._processes: dict[int, _Process] = {}
         self._connections: dict[Address, _Connection] = {}
         self._reporting_ids: set[int] = set()
@@ -144,7 +145,9 @@ class RelayMachine:
 
     def handle_poll(self, now: float, poll: LauncherPoll) -> LauncherReply:
         """Return the recent status of the job's newest leader."""
-        self._has_launcher = True
+        if poll.notice and not self._notice:
+            self._schedule_report(now)
+        self._has_launcher, self._notice = True, poll.notice
         replies = [
             (status.generation, LauncherReply(status, connection.status_time))
             for connection in self._connections.values()
@@ -235,6 +238,7 @@ class RelayMachine:
             lacks_leader,
             tuple(renewal_ages),
             max(renewal_ages.values(), default=0.0),
+            self._notice,
         )
 
     def _needs_sample(self, now: float, process: _Process) -> bool:

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from stepmark.protocol.control import JobStatus
+from stepmark.protocol.control import Command, JobStatus
 from stepmark.protocol.relay import MessageToProcess, StorageReply
 from stepmark.transport.sockets import Address
 
@@ -24,6 +24,8 @@ class AddressedReply(Struct, frozen=True, tag=True):
 
 class LauncherPoll(Struct, frozen=True, tag=True):
     job_id: int
+    notice: Command | None = None
+    """The launcher's request after SIGTERM, which the relay repeats until the next poll."""
 
 
 class LauncherReply(Struct, frozen=True, tag=True):

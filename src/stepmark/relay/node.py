@@ -67,7 +67,9 @@ class Relay:
             self._execute_actions(self._machine.handle_exit(time.monotonic(), process_id))
 
     def answer_poll(self, poll: LauncherPoll) -> LauncherReply:
-        return self._machine.handle_poll(time.monotonic(), poll)
+        reply = self._machine.handle_poll(time.monotonic(), poll)
+        self._execute_actions(())
+        return reply
 
     def set_seeds(self, seeds: Iterable[Address]) -> None:
         self._machine.set_seeds(seeds)

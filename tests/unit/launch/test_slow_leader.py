@@ -26,6 +26,7 @@ def test_signalled_launcher_hears_the_leader_through_its_relay(monkeypatch):
         poller.repeat_command(Command("drain"))
         wait_until(lambda: client.get_status.call_count > 1, lambda: "no request was sent")
         assert poller.status is RUNNING
+    relay.fetch_status.assert_called_with(client.job_id, client.address_command())
 
 
 @pytest.mark.parametrize(
