@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stepmark.errors import UsageError
+from stepmark.input_versions import LATEST_RULES_VERSION
 from stepmark.state.codec.placeholders import EndedLocal
 from stepmark.state.compat.evidence import RELEASE_CHANGE, check_evidence, list_created_arrays
 from stepmark.state.compat.variables import SavedVariables
@@ -49,6 +50,7 @@ from stepmark.state.torch.data_loaders import (
     start_loaders,
 )
 from stepmark.state.torch.gradient_flags import GradientFlags
+from stepmark.state.torch.loader_generators import LoaderGenerators
 from stepmark.state.torch.optimizer_layouts import OptimizerLayouts
 from stepmark.state.torch.schedule_functions import check_schedules, digest_schedules
 from stepmark.state.torch.training_state import TrainingState
@@ -56,6 +58,7 @@ from stepmark.state.variables.attribute_resets import AttributeResets
 from stepmark.state.variables.block_users import BlockUsers
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.code_names import import_submodules
+from stepmark.state.variables.constant_links import ConstantLinks, find_linked_objects
 from stepmark.state.variables.declarations import (
     CONTAINERS_SUFFIX,
     HOOKS_SUFFIX,
@@ -66,6 +69,7 @@ from stepmark.state.variables.name_orders import check_name_orders, find_name_or
 from stepmark.state.variables.positions import check_positions, find_variable_origins
 from stepmark.state.variables.shared_memory import list_separated_names
 from stepmark.state.variables.state_objects import StateObjects
+from stepmark.state.variables.step_locals import decode_numbers, read_step_locals
 
 BatchT = TypeVar("BatchT")
 NO_DECLARATIONS = Declarations()
@@ -88,6 +92,7 @@ class LoopState:
         accepted_changes: The arguments of --allow-change that apply to the checkpoint.
         loop_module: The module that calls Worker.steps. The variables of its package are checked,
             even if it is installed.
+        rules_version: A job that began before version 5 goes on without the later declarations.
 
     Attributes:
         changed_names: The undeclared variables that had changed at the last `capture_snapshot`.
@@ -106,6 +111,7 @@ class LoopState:
         list_verified_objects: Callable[[], Iterable[object]] = tuple,
         accepted_changes: Collection[str] = (),
         loop_module: str = "",
+        rules_version: int = LATEST_RULES_VERSION,
     ) -> None:
         self._consent = Consent(accepted_changes)
         self._is_release_accepted = RELEASE_CHANGE in accepted_changes
@@ -119,7 +125,7 @@ class LoopState:
         self._omitted_names: set[str] = set()
         self._state = state
         is_job_module = functools.cache(is_job_module)
-        job = JobContext(is_job_module, declarations, list_verified_objects)
+        job = JobContext(is_job_module, declarations, list_verified_objects, rules_version)
         self._origins = origins = Origins(state, program, job)
         self.code_finder = NamedCodeFinder(origins.target.graph)
         self.named_code: list[str] = []
@@ -182,6 +188,9 @@ class LoopState:
             self._consent,
             self._match_variables,
             resize.resharded_keys if resize else (),
+            lambda structure: find_linked_objects(
+                structure, dict(self._list_named_variables()).get
+            ),
         )
         if resize:
             resize.finish_restore(self._state)
@@ -196,7 +205,8 @@ class LoopState:
         graph = self._read_state().graph
         self._check.record_digests(graph)
         self._resets = AttributeResets(origins.attributes, graph)
-        self._saved_callables, self._placeholders = structure.callables, restore.placeholders
+        self._saved_callables = structure.callables
+        self._placeholders = restore.placeholders | decode_numbers(structure.step_numbers)
         self._saved_settings = structure.library_settings
         self._omitted_names = set(structure.omitted_names)
         self._check.mapped_files.writes = structure.mapped_writes
@@ -265,6 +275,15 @@ class LoopState:
             return Capture(graph, structure)
         self._check.compare_variables(graph)
         self._check.changed_names.update(self._list_loader_names(graph))
+        new_locals = self._block_users.read_new_locals()
+        step_locals = read_step_locals(self._check.scopes, new_locals, self.declarations)
+        structure.step_numbers = step_locals.numbers
+        if self._job.rules_version >= 5:
+            self._check.report_names(step_locals.carried_names)
+            self._check.report_names(self._list_unverified_names(graph))
+        structure.constant_links = self._links.find_links(
+            self._list_named_variables(), graph, structure
+        )
         structure.derived_digests = self._check.derived_digests
         structure.block_users = self._block_users.find_users(graph)
         structure.mapped_writes = dict(self._check.mapped_files.writes)
@@ -288,7 +307,7 @@ class LoopState:
             reason = describe_change(path, description, initial.get(path))
             self._print_warning(path, f"this checkpoint may not resume exactly: {reason}")
         names = self._announce_placeholders(structure)
-        names.update(structure.callables, self._block_users.read_new_locals())
+        names.update(structure.callables, new_locals)
         self.needs_trial |= not names <= self._omitted_names
         self._omitted_names |= names
         structure.omitted_names = sorted(self._omitted_names)
@@ -361,6 +380,25 @@ class LoopState:
         )
         return itertools.filterfalse(self.declarations.covers_name, names)
 
+    def _list_unverified_names(self, graph: Graph) -> Iterator[str]:
+        yield from self._check.unverified_names
+        if listed := self._list_named_variables():
+            excluded = [self._state, *self._list_verified_objects()]
+            yield from self._loader_generators.list_names(listed, excluded, graph)
+        for owner in graph.owners if self._optimizer_layouts.replaced_containers else ():
+            values = self._origins.attributes.list_declared_values(owner)
+            if self._optimizer_layouts.has_replaced_container(values):
+                yield f"state/{self._origins.find_path(owner.root)}{CONTAINERS_SUFFIX}"
+
+    def _list_declared(self) -> list[tuple[str, object]]:
+        variables = self._check.scopes.list_variables()
+        return [(v.name, v.value) for v in variables if self.declarations.covers_name(v.name)]
+
+    def _list_named_variables(self) -> list[tuple[str, object]]:
+        """Return those in `process_local`. With `save_variables=False`, nothing is searched."""
+        has_names = self.declarations.names and not self.declarations.covers_all
+        return self._list_declared() if has_names else []
+
     def _match_variables(self, structure: Structure) -> None:
         origins = self._origins
         import_submodules(structure.nodes, self._check.job_code.values())
@@ -400,11 +438,12 @@ class LoopState:
         if self._training_state:
             self._training_state.restore_values()
             self._training_state = None
-        variables = self._check.scopes.list_variables()
-        declared = [(v.name, v.value) for v in variables if self.declarations.covers_name(v.name)]
-        if declared:
-            self._loaders = find_loaders(declared, [self._state, *self._list_verified_objects()])
+        excluded = [self._state, *self._list_verified_objects()]
+        if declared := self._list_declared():
+            self._loaders = find_loaders(declared, excluded)
             start_loaders(self._loaders, self._started_loaders or ())
+        self._links = ConstantLinks(self._list_named_variables())
+        self._loader_generators = LoaderGenerators(self._loaders, excluded)
         graph = self._read_state().graph
         if self._started_loaders is not None:  # The snapshot's program may have listed them.
             self.lost_names = sorted({*self.lost_names, *self._list_loader_names(graph)})

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from functools import cached_property
 from typing import Any, TypeVar, cast, overload
 
-from stepmark.data.rules import apply_rule
+from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError
@@ -263,6 +263,7 @@ class Worker:
             lambda: [*list_verified(), *framework_objects],
             session.accepted_changes,
             loop_module,
+            get_rules_version(),
         )
         self._loop = StepLoop(session, loop_state, source, options, self._loop)
         return self._loop, loop_state

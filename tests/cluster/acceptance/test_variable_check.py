@@ -60,8 +60,8 @@ LATE_BINDING_JOB = """
 def train(worker):
     for step in worker.steps({}, range(8)):
         if step == 0:
-            first_step = step
-        worker.emit(b"%d" % first_step)
+            first_step = b"%d" % step
+        worker.emit(first_step)
 """
 
 

@@ -149,10 +149,10 @@ def test_expensive_constant_attribute_is_reported_until_declared(monkeypatch, ca
         for _ in worker.steps({"sampler": Holder(table=[[1]])}, process_local=names):
             pass
 
-    monkeypatch.setattr("stepmark.state.variables.check.EXPENSIVE_SECONDS", 0)
+    monkeypatch.setattr("stepmark.state.variables.snapshot_costs.EXPENSIVE_SECONDS", 0)
     name = "state/sampler<attributes>/table"
     for names in ([], [name]):
-        LocalWorker(2, [9]).run_job(train, names)
+        LocalWorker(4, [9]).run_job(train, names)
         assert capsys.readouterr().err.count(f"to check that {name} is") == 1 - len(names)
 
 

@@ -500,7 +500,6 @@ def test_broadcast_strings_keep_their_iteration_order(axes, broadcast_axis):
     check_job(run_job, step_count=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="broadcast_strings_transposed")
 def test_broadcast_strings_keep_their_strides():
     def run_job(worker):
         for _ in worker.steps(state := []):

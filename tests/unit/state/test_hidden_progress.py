@@ -431,7 +431,7 @@ def test_mapped_file_that_a_resume_creates_again_is_named_only_if_it_changes(nam
 
     check_job(train_with_value, create_counts, lambda counts, _: int(counts[-1]), step_count=2)
     names = list_lost_names(train_with_value, create_counts, lambda c, step: c[-1:].fill(step))
-    assert names == ["value"]
+    assert names == ["value", "value<writes>"]
 
 
 def test_mapped_output_is_named_only_once_its_file_is_gone(tmp_path):
@@ -440,7 +440,7 @@ def test_mapped_output_is_named_only_once_its_file_is_gone(tmp_path):
         if worker.generation == removing_generation:
             path.unlink()
         frames = np.memmap(path, np.int64, "r+" if path.exists() else "w+", shape=(4,))
-        for step in worker.steps({}):
+        for step in worker.steps({}, process_local=["frames<writes>"]):
             frames[step] = step < 2
         return frames.tolist()
 
@@ -458,7 +458,7 @@ def test_mapped_scratch_file_resumes_once_declared(tmp_path):
         return state
 
     check_job(train, ["scratch"])
-    assert list_lost_names(train, []) == ["scratch"]
+    assert list_lost_names(train, []) == ["scratch", "scratch<writes>"]
     (worker := LocalWorker(3, [-1])).run_job(train, [])
     worker.step_count = 6
     assert worker.run_job(train, ["scratch"]) == [4, 8, 12, 16, 20, 24]

@@ -1,4 +1,4 @@
-"""Faults that remain after partial fixes. docs/known-issues.md describes them."""
+"""Corners of the state. docs/known-issues.md describes those that are marked `known_issue`."""
 
 import calendar
 import ctypes
@@ -21,7 +21,7 @@ from tests.unit.state.helpers import (
     take_snapshot,
 )
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def check_exact_or_refused(job, *arguments):
@@ -37,7 +37,7 @@ def test_list_of_a_listed_constant_keeps_its_identity():
             state["is_same"] = state["best"] is routes[1]
         return state["is_same"]
 
-    check_exact_or_refused(run_job)
+    check_job(run_job)
 
 
 def test_repeated_step_adds_once_to_a_mapped_file(tmp_path):
@@ -73,6 +73,7 @@ def test_refreshed_secret_with_an_unusual_name_is_not_saved():
     assert b"a refreshed secret" not in bytes(worker.snapshot)
 
 
+@known_issue
 def test_global_of_a_library_is_not_lost(monkeypatch):
     def run_job(worker):
         calendar.setfirstweekday(0)
@@ -84,6 +85,7 @@ def test_global_of_a_library_is_not_lost(monkeypatch):
     check_exact_or_refused(run_job)
 
 
+@known_issue
 def test_shared_tuples_are_saved_once():
     def measure_snapshot(depth):
         value = []
@@ -94,6 +96,7 @@ def test_shared_tuples_are_saved_once():
     assert measure_snapshot(12) < 4 * measure_snapshot(6)
 
 
+@known_issue
 def test_state_in_a_c_library_is_not_lost():
     def run_job(worker):
         ctypes.CDLL(None).srand(1)
@@ -115,6 +118,7 @@ def test_environment_variable_with_a_computed_name_is_not_lost(monkeypatch):
     check_exact_or_refused(run_job)
 
 
+@known_issue
 def test_digest_of_equal_members_that_only_sets_reach_is_independent_of_addresses():
     class Vertex:
         pass
@@ -127,6 +131,7 @@ def test_digest_of_equal_members_that_only_sets_reach_is_independent_of_addresse
     assert digests[0] == digests[1]
 
 
+@known_issue
 def test_deep_value_is_saved(request):
     request.addfinalizer(partial(sys.setrecursionlimit, sys.getrecursionlimit()))
     sys.setrecursionlimit(1000)  # A library may have changed this default.
@@ -185,7 +190,17 @@ def test_local_that_a_later_step_reads_is_kept_or_named():
                 state["result"] = threshold
         return state
 
-    try:
-        check_exact_or_refused(run_job)
-    except UnboundLocalError as error:
-        raise AssertionError(error) from error
+    check_job(run_job)
+
+
+@pytest.mark.xfail(strict=True, raises=UnboundLocalError, reason="a known issue")
+def test_array_that_a_later_step_reads_is_kept_or_named():
+    def run_job(worker):
+        for step in worker.steps(state := {}):
+            if step == 1:
+                thresholds = np.ones(2)
+            if step == 5:
+                state["result"] = thresholds.tolist()
+        return state
+
+    check_exact_or_refused(run_job)

@@ -24,7 +24,7 @@ import numpy as np
 import pytest
 from rich.progress import Progress
 
-from stepmark.state.variables import check
+from stepmark.state.variables import snapshot_costs
 from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 
@@ -313,9 +313,11 @@ def test_expensive_constant_is_reported_once_until_declared(create_constant, cap
         for _ in worker.steps({}, process_local=process_local):
             pass
 
-    monkeypatch.setattr(check, "EXPENSIVE_SECONDS", 0.001)  # Independent of the machine's speed.
+    monkeypatch.setattr(
+        snapshot_costs, "EXPENSIVE_SECONDS", 0.001
+    )  # Independent of the machine's speed.
     constant = create_constant()
-    LocalWorker(2, [9]).run_job(train, constant, [])
+    LocalWorker(4, [9]).run_job(train, constant, [])
     assert capsys.readouterr().err.count('process_local=["constant"]') == 1
-    LocalWorker(2, [1]).run_job(train, constant, ["constant"])
+    LocalWorker(4, [1]).run_job(train, constant, ["constant"])
     assert "that constant is" not in capsys.readouterr().err

@@ -382,7 +382,6 @@ def test_step_can_load_a_forwarding_wrapper():
     check_job(load_wrapper)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_unsaved_alias_of_earlier_groups_is_kept_or_named():
     def reload_inner(optimizer):
         optimizer.inner.load_state_dict(optimizer.inner.state_dict())

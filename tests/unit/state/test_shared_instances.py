@@ -273,3 +273,26 @@ def test_replacement_of_a_seed_needs_a_confirmation():
     with pytest.raises(MismatchError, match=r"'options/data_seed'.*--allow-change state"):
         resume_changed_job(train, [11], [12])
     assert resume_changed_job(train, [11], [12], ["state:options/data_seed"]) == 12
+
+
+@pytest.mark.parametrize("create_item", [lambda n: [n], lambda n: {"n": [n]}, np.arange, City])
+def test_object_of_a_listed_constant_keeps_its_identity(create_item):
+    def train(worker):
+        catalog = {"items": City([create_item(index) for index in range(3)])}
+        for step in worker.steps(state := {"matches": []}, process_local=["catalog"]):
+            items = catalog["items"].name
+            state["matches"].append([item is state.get("best") for item in items])
+            state["best"] = items[step // 2 % 3]
+        return state["matches"]
+
+    check_job(train)
+
+
+def test_object_of_a_listed_variable_that_a_step_has_changed_is_restored_as_a_copy():
+    def train(worker):
+        routes = [[0], [1]]
+        for step in worker.steps(state := {}, process_local=["routes"]):
+            state.setdefault("best", routes[1]).append(step)
+        return state["best"], routes
+
+    assert LocalWorker(3, [2]).run_job(train) == ([1, 0, 1, 2], [[0], [1]])

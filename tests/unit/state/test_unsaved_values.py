@@ -90,6 +90,7 @@ def send_reports(worker, name, create_value, saved_names=(), process_local=()):
     [
         ("access_token", lambda: TOKEN),
         ("_token", TOKEN.encode),
+        ("ticket", lambda: TOKEN),
         ("headers", lambda: {"Authorization": f"Bearer {TOKEN}"}),
         ("session", lambda: types.SimpleNamespace(api_key=TOKEN)),
         ("options", lambda: {"http": types.SimpleNamespace(headers={"Authorization": TOKEN})}),
@@ -108,7 +109,8 @@ def test_credential_that_state_dict_omits_is_named_and_not_stored(name, create_v
     [
         ("access_token", TOKEN, ["access_token"]),
         ("token", "word", []),
-        ("eos_token", TOKEN, []),
+        ("eos_token", "<|endoftext|>", []),
+        ("cursor", TOKEN, ["cursor"]),
         ("token", [TOKEN], []),
         ("recent", [{"token": TOKEN, "password": TOKEN}], []),
         ("statistics", {"longest": {"token": TOKEN}, "tags": {"secret": "noun"}}, []),
@@ -118,7 +120,6 @@ def test_other_strings_are_restored(name, value, saved_names):
     check_job(send_reports, name, lambda: copy.deepcopy(value), saved_names, step_count=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_token_is_archived")
 def test_credential_with_an_ordinary_name_is_not_stored():
     (worker := LocalWorker(2, [9])).run_job(send_reports, "ticket", lambda: TOKEN)
     assert TOKEN.encode() not in bytes(worker.snapshot)

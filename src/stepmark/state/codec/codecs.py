@@ -56,12 +56,14 @@ def split_value(value: Any) -> tuple[str, list[Any]] | None:
 
 
 def split_strings(strings: Any) -> list[Any]:
-    """Unlike a digest, a snapshot also has the axes in iteration order and the writeable flag."""
+    """Unlike a digest, it has the iteration order, the writeable flag and the broadcast axes."""
     # A broadcast axis has stride 0 at any position, so use the strides of an output for the array.
     iterator = np.nditer([strings, None], ["refs_ok", "zerosize_ok"], op_dtypes=[None, np.bool_])
     strides = iterator.operands[1].strides
     axes = sorted(range(strings.ndim), key=lambda axis: -strides[axis])
-    return [strings.shape, strings.ravel().tolist(), tuple(axes), is_writeable(strings)]
+    parts = [strings.shape, strings.ravel().tolist(), tuple(axes), is_writeable(strings)]
+    is_broadcast = tuple(stride == 0 for stride in strings.strides)
+    return [*parts, is_broadcast] if any(is_broadcast) and not parts[3] else parts
 
 
 def _build_bytearray(_kind: str, parts: list[Any], target: Any) -> Any:
@@ -94,12 +96,15 @@ def _build_method(_kind: str, parts: list[Any], _target: Any) -> Any:
 def _build_array(kind: str, parts: list[Any], target: Any) -> Any:
     dtype = "T" if kind == "strings" else "O"
     values = np.fromiter(parts[1], object).astype(dtype).reshape(parts[0])
-    axes, writeable = parts[2:] or (range(values.ndim), True)
+    axes, writeable = parts[2:4] or (range(values.ndim), True)
     has_target = target is not None and target.shape == values.shape
     if has_target and target.flags.writeable:
         target[...] = values
     elif writeable or not (has_target and np.array_equal(target, values)):
-        target = np.asarray(values.transpose(axes), order="C").transpose(np.argsort(axes))
+        if parts[4:]:
+            values = values[tuple(slice(1 if is_broadcast else None) for is_broadcast in parts[4])]
+        target = np.array(values.transpose(axes), order="C").transpose(np.argsort(axes))
+        target = np.broadcast_to(target, parts[0]) if parts[4:] else target
     if not writeable:
         target.flags.writeable = False
     return target

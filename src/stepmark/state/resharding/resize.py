@@ -72,6 +72,8 @@ class Resize:
         self.cursors: list[object] = [summary["cursor"] for summary in summaries]
         self.resharded_keys = list(self._kept_origins)
         structure = self._template.structure
+        # The numbers belong to old rank 0, and a link may be that of a removed node.
+        structure.step_numbers, structure.constant_links = {}, {}
         structure.changed_names = sorted({n for s in summaries for n in s["changed_names"]})
         for summary in summaries:
             structure.mapped_writes |= summary["mapped_writes"]

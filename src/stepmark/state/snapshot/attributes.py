@@ -11,7 +11,7 @@ from typing import Any
 from stepmark.state.codec import instances
 from stepmark.state.codec.containers import CONTAINERS, SET_KINDS
 from stepmark.state.codec.placeholders import UnsavedValue
-from stepmark.state.snapshot.credentials import has_unsaved_credential
+from stepmark.state.snapshot.credentials import has_unsaved_credential, is_omitted_text
 from stepmark.state.snapshot.fingerprints import Baseline, FindPath, FingerprintReader, JobContext
 from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scalar, list_reachable
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
@@ -45,7 +45,7 @@ class AttributeTracker:
         classes = [*graph.classes.values(), *(type(owner.root) for owner in graph.owners)]
         modules = {cls.__module__ for cls in classes if not issubclass(cls, enum.Enum)}
         self._job = job._replace(is_job_module=lambda n: n in modules or job.is_job_module(n))
-        self._find_path = find_path
+        self._find_path, self._is_job_module = find_path, job.is_job_module
         self.unchanged_seconds: dict[str, float] = {}
         self.credential_names: set[str] = set()
         self.restored_names: set[str] = set()
@@ -68,6 +68,10 @@ class AttributeTracker:
 
     def _is_declared(self, origin: str | None, name: str) -> bool:
         return _get_variable_name(origin, name) in self._job.declarations.names
+
+    def list_declared_values(self, owner: Owner) -> list[Any]:
+        origin = self._find_path(owner.root)
+        return [v for n, v in owner.read_attributes().items() if self._is_declared(origin, n)]
 
     def add_tables(self, graph: Graph) -> None:
         """Add the changed attributes to the graph of a snapshot."""
@@ -247,6 +251,14 @@ class AttributeTracker:
         if self._job.declarations.names:
             values = {name: v for name, v in values.items() if not self._is_declared(origin, name)}
         changed = self._select_changed(origin, values, reader, graph)
+        if (
+            owner.is_object
+            and self._job.rules_version >= 5
+            and self._has_own_state_dict(owner.root)
+        ):
+            names = [name for name, value in changed.items() if is_omitted_text(graph, value)]
+            self.credential_names.update(self._select_undeclared(origin, names))
+            changed = {name: value for name, value in changed.items() if name not in names}
         for name in values.keys() - changed.keys():
             if seconds := reader.seconds.get(id(values[name])):
                 self.unchanged_seconds[_get_variable_name(origin, name)] = seconds
@@ -272,6 +284,9 @@ class AttributeTracker:
                 for name, value in changed.items()
                 if not (reader.is_exempt(value) or is_output_file(value) or is_clock_reading(value))
             }
+
+    def _has_own_state_dict(self, value: Any) -> bool:
+        return self._is_job_module(str(getattr(value.state_dict, "__module__", "")))
 
     def _is_unsaved(
         self, graph: Graph, index: int, reader: FingerprintReader, is_in_object: bool

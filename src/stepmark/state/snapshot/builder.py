@@ -12,6 +12,7 @@ from stepmark.state.codec.packing import unpack_entries
 from stepmark.state.codec.placeholders import UnsavedValue, create_placeholder
 from stepmark.state.codec.scalars import decode_scalar
 from stepmark.state.codec.set_layout import UNVERIFIED_ORDER_MESSAGE
+from stepmark.state.digests import compute_state_digests
 from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.snapshot.format import (
     STATE_DICT_KINDS,
@@ -56,6 +57,15 @@ def _separate_keys(keys: list[Any], saved: list[Any], packed: object) -> list[An
     return [f"{key}<{index}>" if counts[key] > 1 else key for index, key in enumerate(keys)]
 
 
+def _has_equal_contents(linked: Any, built: Any) -> bool:
+    if linked is None or type(linked) is not type(built):
+        return False
+    try:
+        return compute_state_digests([linked]) == compute_state_digests([built])
+    except UsageError:  # It now holds an unsupported value.
+        return False
+
+
 def match_targets(
     nodes: list[Node], origins: dict[int, Any], objects: dict[Any, Any]
 ) -> dict[int, Any]:
@@ -95,6 +105,8 @@ class Builder:
         self._shared_references: dict[int, Any] = {}
         self._loaded_optimizers: dict[int, tuple[Any, Any]] = {}
         self.edits: dict[int, Edit] = {}
+        self.linked_objects: dict[int, Any] = {}
+        """By node, an object outside the state that stands for it if their contents are equal."""
         self.kept_indexes: set[int] = set()
         """Nodes whose targets are not refilled, because they are part of a new value."""
 
@@ -133,6 +145,8 @@ class Builder:
                 built = self._build_composite(index, node, target)
             else:
                 built = decode_scalar(node)
+            if target is None and _has_equal_contents(self.linked_objects.get(index), built):
+                built = self.linked_objects[index]
             self.objects[index] = built
         for optimizer, state_dict in self._loaded_optimizers.values():
             from stepmark.state.torch import modules

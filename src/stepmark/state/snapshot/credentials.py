@@ -1,4 +1,4 @@
-"""Recognizes credentials in attributes by their names, so that no snapshot stores them unasked."""
+"""Recognizes credentials in attributes, so that no snapshot stores them unasked."""
 
 import re
 from collections.abc import Iterator
@@ -31,6 +31,12 @@ def has_unsaved_credential(graph: Graph, name: object, value: object) -> bool:
     return any(
         not _is_in_state(graph, credential) for credential in _list_credentials(graph, name, value)
     )
+
+
+def is_omitted_text(graph: Graph, value: Any) -> bool:
+    """Whether it is as long as a credential, and no `state_dict` or key of the state has it."""
+    is_text = type(value) in (str, bytes) and len(value) >= _MINIMUM_TOKEN_LENGTH
+    return is_text and not _is_in_state(graph, value)
 
 
 def _list_credentials(graph: Graph, name: object, value: Any) -> Iterator[str | bytes]:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Collection, Iterable
 from typing import Any, NamedTuple
 
+from stepmark.input_versions import LATEST_RULES_VERSION
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_exempt_class, is_output_file
@@ -21,6 +22,7 @@ class JobContext(NamedTuple):
     is_job_module: Callable[[str], bool]
     declarations: Declarations
     list_verified_objects: Callable[[], Iterable[object]]
+    rules_version: int = LATEST_RULES_VERSION
 
 
 class Fingerprint(NamedTuple):

@@ -64,6 +64,9 @@ class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
 
 
 Node = Scalar | Composite | Array
+Number = None | bool | float | Scalar
+Link = tuple[str, list[Index]]
+"""The name of a variable, and at each level below it, the position of an item or a field."""
 
 
 class AttributeTable(msgspec.Struct, array_like=True, gc=False):
@@ -166,6 +169,10 @@ class Structure(_CommonFields):
     attribute_names: dict[str, list[str]] = {}
     # By the origin of a scheduler, a digest of its functions if they can be compared.
     schedule_digests: dict[str, int | None] = {}
+    # By the function and name of a step's local that a later step may read, its number.
+    step_numbers: dict[str, Number] = {}
+    # By node, where a variable in `process_local` has had the same object since the loop began.
+    constant_links: dict[Index, Link] = {}
 
 
 class StructureV1(_CommonFields):

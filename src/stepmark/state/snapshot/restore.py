@@ -79,6 +79,7 @@ class StateRestore:
         consent: Consent,
         match_variables: Callable[[Structure], None],
         resharded_keys: Collection[str] = (),
+        find_linked_objects: Callable[[Structure], dict[int, Any]] = lambda _: {},
     ) -> None:
         self._resharded_keys = resharded_keys
         self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
@@ -93,6 +94,7 @@ class StateRestore:
             if structure.program != origins.program:
                 match_functions(structure, origins.objects)
             match_variables(structure)
+            builder.linked_objects = find_linked_objects(structure)
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
             if self._targets.get(root := get_node_index(structure.state)) is not state:
                 kind = structure.nodes[root].kind

@@ -7,6 +7,7 @@ first pass begins at the loaded position.
 """
 
 import gc
+import math
 import sys
 import weakref
 from collections import deque
@@ -29,8 +30,10 @@ _resumed_loaders: weakref.WeakSet[Any] = weakref.WeakSet()
 """Their first pass ran in an earlier process."""
 
 
-def find_loaders(roots: Iterable[tuple[str, object]], excluded: Iterable[object]) -> dict[str, Any]:
-    """Return the loaders that the named `roots` reach, by path."""
+def find_loaders(
+    roots: Iterable[tuple[str, object]], excluded: Iterable[object], limit: float = math.inf
+) -> dict[str, Any]:
+    """Return the loaders that the named `roots` reach, by path, among about `limit` objects."""
     if (module := sys.modules.get("torch.utils.data")) is None:
         return {}
     loaders, pending = {}, deque(roots)
@@ -43,13 +46,13 @@ def find_loaders(roots: Iterable[tuple[str, object]], excluded: Iterable[object]
         visited[id(value)] = value
         if issubclass(cls, module.DataLoader) and "_iterator" in vars(value):
             loaders[path] = value
-        else:  # This includes Accelerate's wrapper of a loader.
-            children = _list_children(value, module.DataLoader)
+        elif len(visited) + len(pending) < limit:  # This includes Accelerate's wrapper of a loader.
+            children = list_children(value, module.DataLoader)
             pending += ((f"{path}.{name}", child) for name, child in children)
     return loaders
 
 
-def _list_children(value: Any, loader_class: type) -> Iterable[tuple[object, object]]:
+def list_children(value: Any, loader_class: type) -> Iterable[tuple[object, object]]:
     cls: Any = type(value)
     if issubclass(cls, dict | list | tuple):
         items = value.values() if issubclass(cls, dict) else value

@@ -17,6 +17,7 @@ from stepmark.state.snapshot.format import (
 )
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.torch.optimizer_containers import get_field
+from stepmark.state.variables.digest import Digester
 
 _FIELDS = ("state", "param_groups")
 _HOOKS_FIELD = "_optimizer_load_state_dict_pre_hooks"
@@ -36,6 +37,19 @@ class OptimizerLayouts:
             {id(v): v for v in _select_optimizers(objects).values()}
         )
         self._shared_slots = self._list_shared_slots()
+        self.replaced_containers: list[Any] = []
+        """Those that the last snapshot found replaced. A restore refills and binds them again."""
+
+    def has_replaced_container(self, values: list[Any]) -> bool:
+        """Whether `values` still reach one, which would come back into use at a restore."""
+        ids, found = set(map(id, self.replaced_containers)), []
+
+        def identify_object(value: object) -> str | None:
+            found.append(id(value) in ids)
+            return "tensor" if is_library_instance(value, "torch", "Tensor") else None
+
+        Digester(lambda _: False).compute_digest(values, identify_object, ids)
+        return any(found)
 
     def list_detached_wrappers(self) -> list[Any]:
         """An own `state_dict` may rely on another optimizer, which has dropped a container."""
@@ -51,12 +65,13 @@ class OptimizerLayouts:
         }
         current = _name_containers({structure.origins[i]: o for i, o in optimizers.items()})
         used_ids = [set(map(id, current.values())), graph.references, graph.unchanged_ids]
-        names = _index_names(self._containers)
+        names, self.replaced_containers = _index_names(self._containers), []
         # A container takes the name of the unused one that it has replaced. A restore then refills
         # the initial one, so an alias in process_local stays valid.
         for slot, container in current.items():
             previous_id = id(self._containers.get(slot, container))
             if id(container) not in names and not any(previous_id in ids for ids in used_ids):
+                self.replaced_containers.append(self._containers[slot])
                 names[id(container)] = names.pop(previous_id)
                 self._containers = {
                     name: container if id(value) == previous_id else value

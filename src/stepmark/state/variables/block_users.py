@@ -28,11 +28,12 @@ def create_placeholders(
 class BlockUsers:
     """Create it at the request for the first batch, after the baselines of the variables."""
 
-    def __init__(self, scopes: Scopes, placeholders: dict[str, UnsavedValue]) -> None:
+    def __init__(self, scopes: Scopes, values: dict[str, Any]) -> None:
+        """`values` has the restored placeholders and numbers of the steps' locals."""
         self._scopes = scopes
         self._initial_names = set(scopes.read_all_locals())
-        for name in placeholders.keys() - self._initial_names:
-            scopes.bind_local(name, placeholders[name])
+        for name in values.keys() - self._initial_names:
+            scopes.bind_local(name, values[name])
 
     def read_new_locals(self) -> dict[str, Any]:
         """Return those that only the steps have bound."""

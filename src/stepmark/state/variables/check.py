@@ -13,19 +13,18 @@ from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
-from stepmark.state.variables.code_names import EnvironmentCheck
-from stepmark.state.variables.declarations import IDENTITY_SUFFIX, LOADER_SUFFIX
+from stepmark.state.variables.declarations import IDENTITY_SUFFIX, LOADER_SUFFIX, WRITES_SUFFIX
 from stepmark.state.variables.digest import Digester
-from stepmark.state.variables.exemptions import is_clock_reading
+from stepmark.state.variables.environment import EnvironmentCheck
+from stepmark.state.variables.exemptions import is_clock_reading, is_handle_class
 from stepmark.state.variables.mapped_files import MappedFiles
 from stepmark.state.variables.reader import VariableReader
 from stepmark.state.variables.scopes import Scopes, Variable
 from stepmark.state.variables.shared_instances import SharedInstances
+from stepmark.state.variables.snapshot_costs import SnapshotCosts
 from stepmark.state.variables.state_objects import StateObjects, list_immutable_indexes
 from stepmark.state.variables.variable_digest import VariableDigester
 from stepmark.state.variables.wrappers import find_wrappers, list_names
-
-EXPENSIVE_SECONDS = 0.02
 
 
 class VariableBaseline(NamedTuple):
@@ -54,16 +53,20 @@ class VariableCheck:
         derived_digests: By name, the variables that were bound or changed between Worker.steps and
             the first batch, and so may depend on the restored state.
         expensive_seconds: By name, the CPU time of each unchanged variable that takes long.
+        unverified_names: Those that the last snapshot could not show to be unchanged, and that
+            releases up to 0.5.0 accepted.
         job_code: The job's classes and functions, by id.
     """
 
     def __init__(
         self, state: object, origins: Origins, job: JobContext, *, is_released: bool = False
     ) -> None:
-        is_job_module, declarations, list_verified_objects = job
+        is_job_module, declarations, list_verified_objects, _ = job
         self.changed_names: set[str] = set()
         self.derived_digests: dict[str, int | None] = {}
         self.expensive_seconds: dict[str, float] = {}
+        self.unverified_names: list[str] = []
+        self._costs = SnapshotCosts()
         self.job_code: dict[int, Any] = {}
         self._state, self._origins, self._declarations = state, origins, declarations
         self._is_job_module, self._is_released = is_job_module, is_released
@@ -138,6 +141,9 @@ class VariableCheck:
     def compare_variables(self, graph: Graph) -> None:
         """Call at a snapshot. It extends `changed_names`."""
         reader, unvisited = self._create_reader(graph), self._baselines.copy()
+        self.unverified_names = self._environment.list_written_names(self._is_job_module)
+        seconds = self._origins.attributes.unchanged_seconds | self.mapped_files.compare_files()
+        self.unverified_names += (n + WRITES_SUFFIX for n in self.mapped_files.written_names)
         for key, name, value in self._list_variables(reader):
             baseline = unvisited.pop(key, None)
             if key in self._state_keys and _is_new_state(value, self._state):
@@ -148,7 +154,7 @@ class VariableCheck:
             if name in self.changed_names or self._declarations.covers_name(name):
                 continue
             if baseline is None:
-                # A resumed job that reads a new local before it binds it gets a NameError.
+                # The module `step_locals` covers a new local.
                 if type(key[0]) is int and type(value) is not ModuleType:
                     self.changed_names.add(name)
             elif baseline.needs_digest(value):
@@ -156,15 +162,16 @@ class VariableCheck:
                 digest = reader.compute_digest(value)
                 if digest is None or digest not in baseline.digests:
                     self.changed_names.add(name)
-                elif (seconds := time.thread_time() - start_time) > EXPENSIVE_SECONDS:
-                    self.expensive_seconds[name] = seconds
+                    continue
+                seconds[name] = seconds.get(name, 0) + time.thread_time() - start_time
+                if not all(map(is_handle_class, reader.digester.opaque_classes)):
+                    self.unverified_names.append(name)
         self.changed_names |= self._origins.attributes.credential_names
         job_code, variables = self.job_code.values(), self.scopes.list_variables()
-        names = self._environment.list_new_changes(job_code, variables)
+        names = self._environment.list_mentioned_names(job_code, variables)
         shared_names = self._shared_instances.list_new_names(self.scopes.list_variables(), graph)
         self.report_names([*names, *(name + IDENTITY_SUFFIX for name in shared_names)])
-        costs = self._origins.attributes.unchanged_seconds | self.mapped_files.compare_files()
-        self.expensive_seconds |= {n: cost for n, cost in costs.items() if cost > EXPENSIVE_SECONDS}
+        self.expensive_seconds = self._costs.add_snapshot(seconds)
         deleted_names = (
             baseline.name for key, baseline in unvisited.items() if type(key[0]) is int
         )

@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib
-import os
 import sys
 from collections.abc import Iterable
 from types import CodeType, FunctionType
@@ -10,34 +9,15 @@ from typing import Any
 
 from stepmark.state.snapshot.format import Composite, Node
 from stepmark.state.sources import is_installed_module
-from stepmark.state.variables.scopes import Variable
 
 _NAMED_KINDS = ("instance", "enum", "global", "constant")
 
 
-def _list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
+def list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
     codes = [function.__code__ for function in job_code if type(function) is FunctionType]
     for code in codes:
         codes += (constant for constant in code.co_consts if type(constant) is CodeType)
     return codes
-
-
-class EnvironmentCheck:
-    """Finds the changed entries of `os.environ` that the job names. Libraries set others."""
-
-    def __init__(self) -> None:
-        self._initial = dict(os.environ)
-        self._examined_keys: set[str] = set()
-
-    def list_new_changes(self, job_code: Iterable[Any], variables: Iterable[Variable]) -> list[str]:
-        keys = {key for key, _ in os.environ.copy().items() ^ self._initial.items()}
-        if not (keys := keys - self._examined_keys):
-            return []
-        self._examined_keys |= keys
-        values = [value for code in _list_code_objects(job_code) for value in code.co_consts]
-        values += [item for value in values if type(value) is tuple for item in value]
-        values += (variable.value for variable in variables)
-        return [f"os.environ.{key}" for key in keys & {v for v in values if type(v) is str}]
 
 
 def import_submodules(nodes: list[Node], job_code: Iterable[Any]) -> None:
@@ -50,7 +30,7 @@ def import_submodules(nodes: list[Node], job_code: Iterable[Any]) -> None:
     module_names = {detail.partition(":")[0] for detail in details if type(detail) is str}
     if not (module_names := module_names - sys.modules.keys()):
         return
-    codes = _list_code_objects(job_code)
+    codes = list_code_objects(job_code)
     strings = (s for code in codes for s in (*code.co_names, *code.co_consts) if type(s) is str)
     job_names = {part for string in strings for part in string.split(".")} - {"__main__"}
     for module_name in sorted(module_names):

@@ -9,7 +9,7 @@ LOADER_SUFFIX = "<position>"
 IDENTITY_SUFFIX = "<identity>"
 """Ends the name for the identity of a variable's instances that the state refers to."""
 RESET_SUFFIX, HOOKS_SUFFIX, CONTAINERS_SUFFIX = "<reset>", "<hooks>", "<containers>"
-LAYOUT_SUFFIX, VIEWS_SUFFIX = "<layout>", "<views>"
+LAYOUT_SUFFIX, VIEWS_SUFFIX, WRITES_SUFFIX = "<layout>", "<views>", "<writes>"
 ORDER_SUFFIX, PROCESSES_SUFFIX, PASS_SUFFIX = "<order>", "<processes>", "<partial pass>"
 _SUFFIX_ADVICE = {
     ORDER_SUFFIX: "The data loader before <order>, or its sampler, dataset or collator, has an "
@@ -33,6 +33,9 @@ _SUFFIX_ADVICE = {
     "saved. Add it before the loop, or list that name if each step adds it anew.",
     CONTAINERS_SUFFIX: "The optimizer before <containers> no longer shares its `state` or groups "
     "with another. List that name only if its own state_dict holds them.",
+    WRITES_SUFFIX: "A step writes to the mapped file of the variable before <writes>, which keeps "
+    "the writes of steps that run again. List that name only if a step assigns to it and never "
+    "uses its earlier contents, as `+=` does; otherwise keep the array in `state`.",
     LAYOUT_SUFFIX: "The entry before <layout> shares memory with an unsaved pandas value, so a "
     "write after a restore can change the order of its sums. Copy one of them with .copy(), or "
     "list that name if the job writes to neither.",
@@ -48,6 +51,9 @@ class Declarations(NamedTuple):
     def covers_name(self, name: str) -> bool:
         """Whether a new process may start the variable afresh. "self" covers "self.total"."""
         if self.covers_all or name in self.names:
+            return True
+        name = name.removesuffix(WRITES_SUFFIX)
+        if name in self.names:
             return True
         return not name.endswith(">") and any(name.startswith(f"{own}.") for own in self.names)
 

@@ -4,8 +4,10 @@ import codecs
 import datetime
 import functools
 import io
+import sys
 import tempfile
 import time
+import types
 from typing import Any
 
 _EXEMPT_NAMES = {
@@ -27,6 +29,16 @@ _EXEMPT_NAMES = {
 }
 """Packages, modules and classes. Subclasses are exempt too."""
 _EXEMPT_PREFIXES = tuple(f"{name}." for names in _EXEMPT_NAMES.values() for name in names)
+_HANDLE_PACKAGES = {
+    *("torch", "jax", "jaxlib", "numpy", "pyarrow", "h5py", "lmdb", "_duckdb"),
+    *("_regex", "tokenizers", "msgspec", "cryptography"),
+    *(sys.stdlib_module_names - {"builtins", "multiprocessing"}),
+}
+_HANDLE_NAMES = {
+    *(value.__name__ for value in vars(types).values() if isinstance(value, type)),
+    *("PyCapsule", "fortran", "SuperLU", "safe_open", "ImagingCore", "ImagingDraw", "ImagingFont"),
+}
+"""An extension type that declares no module is in `builtins`, like those of the interpreter."""
 _FILE_CLASSES = (io.IOBase, codecs.StreamReaderWriter, tempfile._TemporaryFileWrapper)
 _FIRST_READINGS = {clock: clock() for clock in (time.time, time.monotonic)}
 """On Linux, perf_counter reads the same clock as monotonic."""
@@ -52,6 +64,12 @@ def is_exempt_class(cls: type) -> bool:
     names = (f"{base.__module__}.{base.__name__}." for base in cls.__mro__)
     is_own = is_exempt_module(str(cls.__module__)) and cls is not AttributeHolder
     return is_own or any(name.startswith(_EXEMPT_PREFIXES) for name in names)
+
+
+def is_handle_class(cls: type) -> bool:
+    """Whether an instance that exposes no data is known to be a constant, a file or a device."""
+    package = str(cls.__module__).partition(".")[0]
+    return cls.__name__ in _HANDLE_NAMES if package == "builtins" else package in _HANDLE_PACKAGES
 
 
 def is_output_file(value: Any) -> bool:

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import functools
+import mmap
 import sys
 import threading
 import traceback
@@ -16,6 +17,7 @@ from stepmark.encoding import is_library_instance
 _HASH_MODULES = ("_hashlib", "_blake2", "_md5", "_sha1", "_sha2", "_sha3", "xxhash")
 _STREAM_NAMES = ("BZ2Compressor", "BZ2Decompressor", "LZMACompressor", "LZMADecompressor")
 _PROXY_NAMES = ("DictProxy", "ListProxy", "ArrayProxy", "ValueProxy", "NamespaceProxy")
+_SYNCHRONIZATION_PROXY_NAMES = ("AcquirerProxy", "ConditionProxy", "BarrierProxy", "PoolProxy")
 _DUCKDB_TABLES = """
     SELECT format('"{}"."{}"."{}"', replace(database_name, '"', '""'),
         replace(schema_name, '"', '""'), replace(table_name, '"', '""'))
@@ -49,6 +51,27 @@ def find_content_reader(
     if getattr(sys.modules.get("duckdb"), "DuckDBPyConnection", None) is cls:
         return functools.partial(_read_duckdb_connection, is_job_module)
     return None
+
+
+def find_position_reader(cls: type) -> Callable[[Any], object] | None:
+    """Like `find_content_reader`, for the classes that stored digests do not read."""
+    if cls is mmap.mmap:
+        return mmap.mmap.tell
+    if cls.__module__ == "zlib":
+        return _read_stream_fields
+    if cls.__module__ == "multiprocessing.managers" and hasattr(cls, "_callmethod"):
+        return None if cls.__name__ in _SYNCHRONIZATION_PROXY_NAMES else _read_proxy
+    return None
+
+
+def _read_proxy(proxy: Any) -> object:
+    """A queue cannot show its items, and another referent may not be sent."""
+    if hasattr(type(proxy), "qsize"):
+        return UNREADABLE if proxy.qsize() else None
+    try:
+        return proxy.is_set() if hasattr(type(proxy), "is_set") else proxy._getvalue()
+    except sys.modules["multiprocessing.managers"].RemoteError:
+        return UNREADABLE
 
 
 def _read_hash(hasher: Any) -> object:

@@ -1,6 +1,7 @@
-"""Tells whether a new process has undone the loop's writes to a mapped file, as mode "w+" does.
+"""Finds the loop's writes to a mapped file, and whether a new process has undone them.
 
-Only a file that was written since this process started is read, and its holes are skipped.
+Only a file that is small, or was written since this process started, is read, and its holes are
+skipped. The modification time shows a write to any other.
 """
 
 import contextlib
@@ -13,6 +14,7 @@ from pathlib import Path
 import xxhash
 
 BLOCK_BYTES = 1 << 20
+SMALL_FILE_BYTES = 16 << 20
 _WRITABLE_MAPPING = re.compile(rb"^(\w+)-(\w+) rw.s [^/\n]*(/(?!dev/|memfd:).*)", re.MULTILINE)
 _ZERO_BLOCK = bytes(BLOCK_BYTES)
 _START_TIME = time.time() - 1
@@ -27,10 +29,13 @@ class MappedFiles:
     Attributes:
         writes: By the variable's name and the file's index, the offset of a block that the loop
             has changed, and that block's initial digest.
+        written_names: The variables whose files have changed since the loop began.
     """
 
     def __init__(self) -> None:
         self.writes: dict[str, tuple[int, int]] = {}
+        self.written_names: set[str] = set()
+        self._modification_times: dict[str, tuple[bytes, int]] = {}
         self._baselines: dict[str, tuple[bytes, Digests]] = {}
 
     def record_baselines(self, addresses: dict[str, list[int]]) -> list[str]:
@@ -49,8 +54,12 @@ class MappedFiles:
                     if write := self.writes.get(key := f"{name}/{index}"):
                         offset, digest = write
                         lost_names += [name] * (_hash_block(descriptor, offset) == digest)
-                    elif os.fstat(descriptor).st_mtime >= _START_TIME:
+                        continue
+                    status = os.fstat(descriptor)
+                    if status.st_mtime >= _START_TIME or status.st_size <= SMALL_FILE_BYTES:
                         self._baselines[key] = path, _hash_blocks(descriptor)
+                    else:
+                        self._modification_times[key] = path, status.st_mtime_ns
         return lost_names
 
     def compare_files(self) -> dict[str, float]:
@@ -66,6 +75,11 @@ class MappedFiles:
                 del self._baselines[key]
             else:
                 seconds[key.rpartition("/")[0]] = time.thread_time() - start_time
+        self.written_names.update(key.rpartition("/")[0] for key in self.writes)
+        for key, (path, modification_time) in self._modification_times.items():
+            with _open_mapped_file(path) as descriptor:
+                if descriptor is not None and os.fstat(descriptor).st_mtime_ns != modification_time:
+                    self.written_names.add(key.rpartition("/")[0])
         return seconds
 
 

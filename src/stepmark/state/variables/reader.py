@@ -37,9 +37,10 @@ class VariableReader:
     def compute_digest(self, value: object) -> int | None:
         """Return None if a change cannot be ruled out."""
         self.has_state_data = False
+        self.digester.opaque_classes.clear()
         if not isinstance(digester := self.digester, VariableDigester):
             return self._compute_digest(value, self._identify_with_data)
-        digester.has_scipy_cache = digester.has_zip_file = False
+        digester.has_scipy_cache = digester.has_other_stored_digest = False
         digest = self._compute_digest(value, self._identify_with_data)
         if self.has_state_data and digester.has_scipy_cache:
             # A cache of the state's data depends on the step that filled it.
@@ -49,11 +50,14 @@ class VariableReader:
         return digest
 
     def compute_stored_digest(self, value: object, digest: int | None) -> int | None:
-        """Convert the last result of `compute_digest`. Stored digests cover ZIP files' offsets."""
-        if isinstance(digester := self.digester, VariableDigester) and digester.has_zip_file:
-            digester.includes_zip_offsets = True
+        """Convert the last result of `compute_digest`. A stored digest keeps its released form."""
+        if (
+            isinstance(digester := self.digester, VariableDigester)
+            and digester.has_other_stored_digest
+        ):
+            digester.computes_stored_digest = True
             digest = self.compute_digest(value)
-            digester.includes_zip_offsets = False
+            digester.computes_stored_digest = False
         return digest
 
     def compute_content_digest(self, value: object) -> int | None:

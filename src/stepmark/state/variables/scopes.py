@@ -146,19 +146,19 @@ class Scopes:
 
     def list_variables(self) -> Iterator[Variable]:
         """The caller may add scopes meanwhile, and then gets their variables too."""
-        for prefix, frame in self._name_frames().items():
+        for prefix, frame in self.name_frames().items():
             yield from self._name_variables(prefix, prefix, read_locals(frame), is_short=True)
         yield from self._list_scopes(set())
 
     def read_all_locals(self) -> dict[str, Any]:
         """Return them by names such as `train.total`."""
-        frames = self._name_frames().items()
+        frames = self.name_frames().items()
         return {f"{p}.{name}": v for p, frame in frames for name, v in read_locals(frame).items()}
 
     def bind_local(self, full_name: str, value: object) -> None:
         """Do nothing unless a running function has that local."""
         prefix, _, name = full_name.rpartition(".")
-        frame = self._name_frames().get(prefix)
+        frame = self.name_frames().get(prefix)
         if frame and name in (*frame.f_code.co_varnames, *frame.f_code.co_cellvars):
             frame.f_locals[name] = value
             if sys.version_info < (3, 13):
@@ -182,7 +182,7 @@ class Scopes:
                     if name in frame.f_code.co_cellvars and values.get(name, cell) is contents:
                         yield cell
 
-    def _name_frames(self) -> dict[str, FrameType]:
+    def name_frames(self) -> dict[str, FrameType]:
         frames: dict[str, FrameType] = {}
         for frame in self._list_job_frames():
             prefix = frame.f_code.co_name

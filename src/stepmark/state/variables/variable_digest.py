@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import mmap
 import types
 import weakref
 import zipfile
@@ -14,12 +15,14 @@ import xxhash
 from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.instances import get_fields, get_package
 from stepmark.state.codec.jax_values import is_array_class
+from stepmark.state.memory.ranges import get_buffer_address
 from stepmark.state.torch.callables import is_on_demand_hook
 from stepmark.state.variables.digest import Digester, Parts
 from stepmark.state.variables.exemptions import is_exempt_class
 from stepmark.state.variables.library_values import (
     UNREADABLE,
     find_content_reader,
+    find_position_reader,
     is_tokenizer_backend,
 )
 from stepmark.state.variables.scipy_caches import list_scipy_cache_names, read_lazy_properties
@@ -30,6 +33,8 @@ _CACHE_NAMES = {
     "torch": ("_output_capturing_hooks_installed",),  # A flag of `transformers`.
     "transformers": ("deprecation_warnings",),
 }
+_COMPILER_MARK = "_dynamo_static_input_type"
+"""`torch.compile` adds this attribute to the parameters and buffers that it meets."""
 _jax_tokens: dict[int, object] = {}
 """By id. A JAX array is immutable, and cannot be read after a step has donated it."""
 
@@ -44,9 +49,9 @@ class VariableDigester(Digester):
         self.has_scipy_cache = False
         """Whether a digest has omitted the caches of a SciPy object."""
         self.includes_scipy_caches = False
-        self.has_zip_file = False
-        """Whether a digest has omitted the offset of a ZIP archive."""
-        self.includes_zip_offsets = False
+        self.has_other_stored_digest = False
+        """Whether a value reaches an object that stored digests read in another way."""
+        self.computes_stored_digest = False
         self._library_cell_ids: set[int] = set()
 
     def split_code(self, value: Any) -> Parts:
@@ -65,6 +70,11 @@ class VariableDigester(Digester):
             return functools.partial(self._split_zip_file, split)
         if read_contents := find_content_reader(cls, self._is_job_module):
             return functools.partial(self._split_contents, read_contents)
+        if find_class("torch._dynamo.eval_frame:OptimizedModule") in cls.__mro__:
+            # Its other fields describe the compilations of this process.
+            return functools.partial(self._split_unstored, split, lambda module: module._orig_mod)
+        if read_position := find_position_reader(cls):
+            return functools.partial(self._split_unstored, split, read_position)
         library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
         if is_exempt_class(cls) and cls not in library_bases:
             return lambda value: (None, [get_fields(value)])
@@ -84,18 +94,45 @@ class VariableDigester(Digester):
             self.mapped_addresses.append(address)
         return digest
 
+    def _split_tensor(self, tensor: Any) -> Parts:
+        token, parts = super()._split_tensor(tensor)
+        if _COMPILER_MARK not in (fields := vars(tensor)) or self.computes_stored_digest:
+            return token, parts
+        self.has_other_stored_digest = True
+        kept_fields = {name: value for name, value in fields.items() if name != _COMPILER_MARK}
+        return token, [kept_fields if part is fields else part for part in parts]
+
     def _split_contents(self, read_contents: Callable[[Any], object], value: Any) -> Parts:
         with contextlib.suppress(Exception):
             self.has_unreadable_iterator |= (contents := read_contents(value)) is UNREADABLE
             return None, [contents]
         return "closed", ()
 
+    def _split_unstored(
+        self, split: Callable[[Any], Parts], read_part: Callable[[Any], object], value: Any
+    ) -> Parts:
+        """Read `value` in another way than stored digests do."""
+        if self.computes_stored_digest:
+            return split(value)
+        self.has_other_stored_digest = True
+        with contextlib.suppress(Exception):  # It is closed.
+            if type(value) is mmap.mmap:
+                self.mapped_addresses.append(get_buffer_address(memoryview(value)))
+            if (part := read_part(value)) is UNREADABLE:
+                self.opaque_classes.add(type(value))
+            return None, [part]
+        return "closed", ()
+
     def _split_zip_file(self, split: Callable[[Any], Parts], value: Any) -> Parts:
         """Each read of a member seeks first, so the offset of the archive's file is no progress."""
         archive: Any = getattr(value, "zip", value)
-        if self.includes_zip_offsets or getattr(archive, "fp", None) is None or archive.mode != "r":
+        if (
+            self.computes_stored_digest
+            or getattr(archive, "fp", None) is None
+            or archive.mode != "r"
+        ):
             return split(value)
-        self.has_zip_file = True
+        self.has_other_stored_digest = True
         members = [(member.filename, member.CRC) for member in archive.infolist()]
         return members, [archive.pwd, getattr(value, "files", None)]
 
