@@ -24,6 +24,11 @@ These were compared by reasoning. Only the last was built.
 `state_dict`. If they differ, a second snapshot with only the model follows the first in the part. Restores and `load_state` ignore it, because a header
 gives the first one's size. `export --weights` prefers it. Metrics of the hooks are in the output of the same commit.
 
+## A stop during the hooks
+
+The first version [committed nothing until the hooks returned](bugs/end_hook_delays_stop.md). A thread now commits the copy one failure timeout after a
+request to hold. That step cannot commit again, so the export of the final weights then fails, and names `model@last`.
+
 ## Cost
 
 The state is in memory once more while the hooks run. The final checkpoint has the weights twice if they changed. A failure in a hook repeats the steps

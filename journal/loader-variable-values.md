@@ -14,7 +14,7 @@ These were compared by reasoning. Only the last was built.
 | Digest the variables around each read, to tell who changed them | A tokenizer alone takes 0.1 s to digest. It would also only refuse the job. |
 | A trial restore when a variable first changes | It only refuses, and passes if a generator's first evaluation comes later. |
 | Put the dataset into the state | Reading again would then advance restored generators. |
-| **Save the changed attributes in the cursor** | Chosen. It need not know who changed them. |
+| **Save the changed attributes in the cursor** | Chosen |
 
 ## Design
 
@@ -24,6 +24,9 @@ Strings above 15 characters are left out, because they may be secrets.
 
 A resume first tries to read as before. With the values assigned, it then reads the last batches and compares them. If even reading from the job's
 start fails, it assigns the values and seeks to the end. Every way must end with the saved digests of all variables.
+
+That last way compares no earlier batch, and at first [hid changed data](bugs/saved_attribute_hides_changed_data.md). So the guess that it need not know who
+changed a variable was wrong. A shallow comparison around each read now tells, and only a job whose steps have written takes that way.
 
 ## Limits
 

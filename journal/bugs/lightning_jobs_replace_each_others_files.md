@@ -8,6 +8,5 @@
 A job from `--from-archive` takes over the files that its checkpoint names, as one from Lightning's `ckpt_path` does.
 
 **Cost.** One broadcast and one small file for each name. The claims of a job that never finishes keep their names taken.
-A file that 0.5.0 wrote after its last checkpoint has no claim, so it stays, and the repeated step writes a `-v1` file.
 
 **Test.** `test_interrupted_job_leaves_the_files_of_another_job_unchanged`.

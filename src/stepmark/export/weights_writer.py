@@ -16,20 +16,24 @@ from stepmark.state.snapshot.final_weights import get_final_weights
 from stepmark.state.snapshot.paths import join_path
 from stepmark.state.torch import pretrained
 
+LAST_STEP_SUFFIX = "@last"
+"""After a key path, it selects the weights from before a framework's end hooks."""
+
 
 def export_weights(
     reader: CheckpointReader, url: str, key: str, rank: int, overwrite: bool
 ) -> None:
     """Export the module at key path `key`. Its unsharded tensors are those of `rank`."""
+    is_last_step, key = key.endswith(LAST_STEP_SUFFIX), key.removesuffix(LAST_STEP_SUFFIX)
 
     def read_module(rank: int) -> ModuleWeights:
         snapshot = split_part(reader.read_part(rank))[0]
         final = get_final_weights(snapshot)
-        state: Any = read_state(final, UnwrappingBuilder) if final else {}
+        state: Any = read_state(final, UnwrappingBuilder) if final and not is_last_step else {}
         if type(reason := state.get(key)) is str:
             raise UsageError(
                 f"cannot export {key!r} as the framework's end hooks have left it: {reason}. "
-                "stepmark.load_state returns the weights from before them"
+                f"--weights {key}{LAST_STEP_SUFFIX} exports the weights from before them"
             )
         state = state if key in state else read_state(snapshot, UnwrappingBuilder)
         if key not in (modules := _find_modules("", state)):

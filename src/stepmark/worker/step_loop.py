@@ -23,6 +23,7 @@ from stepmark.data.source import UNKNOWN_STEP_COUNT, BatchSource, EndOfInput
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.file_lists import FirstInput
 from stepmark.protocol.fingerprint import describe_differences
+from stepmark.protocol.metric_records import MetricRecord
 from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.codec.generators import get_global_states, set_global_states
@@ -46,6 +47,7 @@ from stepmark.worker.replay import ReplayCheck
 from stepmark.worker.resharding import ReshardingRules
 from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
+from stepmark.worker.stop_watcher import StopWatcher
 from stepmark.worker.torch_settings import disable_persistent_workers
 
 BatchT = TypeVar("BatchT")
@@ -68,6 +70,8 @@ class StepLoop(Generic[BatchT]):
         """Restore the state and the input position. `previous` is the phase that has ended."""
         self.in_step = self.is_abandoned = self.is_closed = self._has_started = False
         self.is_last_phase = options.last_phase
+        self.final_metrics: list[MetricRecord] = []
+        """Those of a framework's end hooks, which `close` commits."""
         self._start_time, self._overlaps_checkpoint = 0.0, False
         self._session = session
         self._state = state
@@ -192,7 +196,15 @@ class StepLoop(Generic[BatchT]):
         self._check_at_end("freeze_state")
         if self._session.machine.committed_step != self._session.step:
             self._snapshots.freeze_state(self._source.get_cursor(), get_modules)
-        self._session.set_activity("starting")  # The hooks have the timeout of a set-up.
+        self._session.set_activity("finishing")
+        if self.is_frozen:
+            self._stop_watcher = StopWatcher(self._session, self._commit_before_end_hooks)
+
+    def _commit_before_end_hooks(self) -> None:
+        assert self._snapshots.final_snapshot
+        self._snapshots.final_snapshot.add_refusal("a stop or a drain has interrupted them")
+        self._execute_actions(self._session.machine.commit_final_checkpoint())
+        self._session.set_activity("finishing")
 
     def close(self) -> None:
         """Call it after the last step. In the last phase, it waits for the final checkpoint."""
@@ -211,7 +223,12 @@ class StepLoop(Generic[BatchT]):
             )
         else:
             if final_snapshot := self._snapshots.final_snapshot:
-                final_snapshot.add_changed_weights()
+                session.run_barrier()  # An attempt would time out while one rank runs a long hook.
+                self._stop_watcher.close()
+                if machine.committed_step != session.step:
+                    final_snapshot.add_changed_weights()
+                    for record in self.final_metrics:
+                        machine.output.append_metrics(record)
             self._execute_actions(machine.commit_final_checkpoint())
             self._snapshots.final_snapshot = None
             session.set_activity("finishing")

@@ -341,6 +341,8 @@ def run_function(function: Callable[[Worker], object], startup: Startup) -> None
     except SystemExit as request:
         if request.code:
             raise
+        if worker._loop and worker._loop.is_frozen:  # A framework's end hook has called sys.exit.
+            worker._loop.close()
     except StepmarkError:
         raise
     except Exception as error:

@@ -3,6 +3,7 @@
 The arguments are the name of a fit, and the steps of the checkpoints after which it is killed.
 """
 
+import csv
 import functools
 import json
 import sys
@@ -51,13 +52,16 @@ class HistoryLogger(loggers.Logger):
 
     def __init__(self):
         super().__init__()
-        self.rows, self.call_count, self.file = [], 0, None
+        self.rows, self.call_count, self.is_open = [], 0, False
 
     def log_hyperparams(self, parameters):
         pass
 
     def log_metrics(self, metrics, step=None):
-        self.file = self.file or Path("history.log").open("a")  # noqa: SIM115
+        if not self.is_open:
+            self.writer = csv.writer(Path("history.csv").open("a"))  # noqa: SIM115
+            self.is_open = True
+        self.writer.writerow(metrics.values())
         self.call_count += 1
         self.rows.append({name: value for name, value in metrics.items() if name != "note"})
 
@@ -65,9 +69,11 @@ class HistoryLogger(loggers.Logger):
 class CountingBar(callbacks.TQDMProgressBar):
     epoch_count = 0
 
-    def on_train_epoch_end(self, *arguments):
-        super().on_train_epoch_end(*arguments)
+    def on_train_epoch_end(self, trainer, module):
+        super().on_train_epoch_end(trainer, module)
         self.epoch_count += 1
+        for logger in trainer.loggers:
+            logger.log_metrics({"epoch_count": self.epoch_count})
 
 
 def collate_readable(records):

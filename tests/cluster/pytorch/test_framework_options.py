@@ -10,7 +10,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.cluster.harness import FRAMEWORK_TIMEOUT_SECONDS, read_command_output, run_command
+from tests.cluster.harness import (
+    FRAMEWORK_TIMEOUT_SECONDS,
+    read_command_output,
+    run_command,
+    wait_until,
+)
 from tests.cluster.pytorch.trainer_digests import compute_digest
 
 pytestmark = pytest.mark.skipif(
@@ -81,3 +86,17 @@ def test_job_equals_its_framework_alone(
         assert select_values(map(json.loads, lines.splitlines())) == select_values(
             expected["metrics"]
         )
+
+
+def test_stop_during_an_end_hook_commits_the_last_step(cluster, tmp_path):
+    from safetensors.torch import load_file
+
+    marker, target = tmp_path / "marker", Path(__file__).with_name("end_hook_job.py")
+    cluster.start(f"{target}:train", str(marker), workers=2, **OPTIONS)
+    wait_until(marker.exists, cluster.read_log, FRAMEWORK_TIMEOUT_SECONDS)
+    cluster.process.terminate()
+    cluster.wait(75)
+    export = ("export", tmp_path / "export", "--dir", cluster.run_dir, "--weights")
+    assert "has interrupted them" in run_command(*export, "model", check=False).stderr.decode()
+    run_command(*export, "model@last")
+    assert load_file(tmp_path / "export/model.safetensors")["weight"].item() == 5

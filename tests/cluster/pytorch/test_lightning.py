@@ -150,6 +150,22 @@ def test_interrupted_job_leaves_the_files_of_another_job_unchanged(fit_model, tm
     assert trainer.log_dir == str(tmp_path)
 
 
+@pytest.mark.parametrize("has_stamp", [True, False])
+def test_steps_that_a_rollback_repeats_replace_their_files(fit_model, tmp_path, has_stamp):
+    """Release 0.5.0 wrote no stamp."""
+    import torch
+
+    torch.manual_seed(0)
+    path = Path(fit_model().checkpoint_callback.best_model_path)
+    if not has_stamp:
+        torch.save({k: v for k, v in torch.load(path).items() if k != "written_by"}, path)
+    torch.manual_seed(1)
+    fit_model(job_id=2)
+    torch.manual_seed(int(has_stamp))
+    assert fit_model().checkpoint_callback.best_model_path == str(path)
+    assert sorted(os.listdir(path.parent)) == [f"{path.stem}-v1.ckpt", path.name]
+
+
 def test_fit_ignores_the_file_of_an_earlier_exception(fit_model, tmp_path):
     from lightning.pytorch.callbacks import OnExceptionCheckpoint
 

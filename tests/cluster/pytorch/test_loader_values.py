@@ -75,6 +75,19 @@ def test_change_that_loader_processes_have_not_seen_is_refused():
         read_batches(change_array_in_place, [12], num_workers=1)
 
 
+def test_variable_that_only_reading_changes_hides_no_change_of_the_data():
+    class CountingDataset(Curriculum):
+        def __getitem__(self, index):
+            self.scale += (value := index + offset) % 7
+            return value
+
+    offset = 0
+    (run := Run({"dataset": CountingDataset()})).read_until(40)
+    offset = 1
+    with pytest.raises(MismatchError, match="has other records"):
+        Run({"dataset": CountingDataset()}, 40, run.snapshot)
+
+
 def test_long_string_is_not_stored():
     run = Run({"dataset": (dataset := Curriculum())})
     run.read_until(3, lambda step: setattr(dataset, "label", "possibly-a-signed-url"))

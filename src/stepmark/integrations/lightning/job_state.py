@@ -11,7 +11,7 @@ from stepmark.integrations.declared_fields import OtherAttributes
 from stepmark.integrations.lightning.checkpoint_files import CheckpointFiles
 from stepmark.integrations.lightning.logged_results import LoggedResults
 from stepmark.integrations.lightning.progress import TrainerProgress
-from stepmark.integrations.lightning.reporters import list_library_names
+from stepmark.integrations.lightning.reporters import ReporterAttributes, has_job_class
 from stepmark.state.codec.instances import get_package
 from stepmark.worker.worker import Worker
 
@@ -30,7 +30,7 @@ class JobState(NamedTuple):
     unverified_keys: list[str]
     process_local: list[str]
     framework_objects: list[object]
-    attributes: list[OtherAttributes]
+    attributes: list[OtherAttributes | ReporterAttributes]
     """They copy the attributes of objects outside the state to a holder in it, and back."""
 
 
@@ -47,19 +47,16 @@ def declare_state(worker: Worker, trainer: Any) -> JobState:
     framework_objects = [trainer, trainer.strategy, *reporters]
     values, samplers = _read_validation_variables(trainer)
     validation = _hold_attributes(values)
-    attributes = [
+    attributes: list[OtherAttributes | ReporterAttributes] = [
         OtherAttributes(sampler, known_names, (), validation, f"{name}.")
         for name, (sampler, known_names) in samplers.items()
     ]
     trainer_holder, class_counts = _hold_attributes(trainer._read_job_attributes()), Counter[str]()
-    for reporter in reporters:
-        if (names := list_library_names(reporter)) is not None:
-            name = type(reporter).__name__
-            prefix = f"{name}{'_' * class_counts[name]}."
-            class_counts[name] += 1
-            attributes.append(
-                OtherAttributes(reporter, names, framework_objects, trainer_holder, prefix)
-            )
+    for reporter in filter(has_job_class, reporters):
+        name = type(reporter).__name__
+        prefix = f"{name}{'_' * class_counts[name]}."
+        class_counts[name] += 1
+        attributes.append(ReporterAttributes(reporter, trainer_holder, prefix))
     state = {
         "model": trainer.lightning_module,
         "optimizers": list(trainer.optimizers),

@@ -25,13 +25,8 @@ class PlaceholderLogger(DummyLogger):
 
 
 class LoggerObserver:
-    """Lightning passes one dict to each logger in turn, and that counts as one record."""
-
     def __init__(self, forwarder: MetricForwarder) -> None:
         self._forwarder = forwarder
-        self._last_metrics: object = None
-        self._receivers: list[object] = []
-        """The loggers that have got `_last_metrics`."""
         self._is_in_call = False
 
     def observe_loggers(self, trainer: Any) -> None:
@@ -46,10 +41,7 @@ class LoggerObserver:
         if self._is_in_call:  # One logger delegates to another.
             return method(*args, **options)
         metrics: Mapping[str, Any] = args[0] if args else options.get("metrics", {})
-        if metrics is not self._last_metrics or any(method is m for m in self._receivers):
-            self._last_metrics, self._receivers = metrics, []
-            self._forwarder.log_numbers(metrics)
-        self._receivers.append(method)
+        self._forwarder.log_numbers(metrics, logger_id=id(method))
         self._is_in_call = True
         try:
             return method(*args, **options)

@@ -1,7 +1,7 @@
 """Lets a torchdata StatefulDataLoader take the place of stepmark.Loader."""
 
-from collections.abc import Callable, Collection
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
@@ -71,6 +71,7 @@ class TorchLoader:
         self._epoch_steps = self._total_length = 0
         self._batch: Batch | None = None
         self._reader: LoaderBatchReader | None = None
+        self._is_reading = False
 
     def open(self, context: InputContext) -> None:
         self._context = context
@@ -132,7 +133,8 @@ class TorchLoader:
         # With is_local, this rank's own loader ends an epoch, which takes no collective.
         self._invalidate_batch()
         has_step = bool if is_local else self._epoch_length.has_step
-        self._batch = self._get_reader().find_next_batch(self._report_excess_batches, has_step)
+        with self._use_reader() as reader:
+            self._batch = reader.find_next_batch(self._report_excess_batches, has_step)
         if self._batch is None:
             raise EndOfInput
         return self._batch
@@ -141,11 +143,16 @@ class TorchLoader:
         # A framework that ends each epoch by count calls it after `open`.
         self._get_reader().ignores_excess = True
 
-    def activate_pass(self) -> AbstractContextManager[None]:
-        return self._get_reader().activate_pass()
+    @contextmanager
+    def activate_pass(self) -> Iterator[None]:
+        with self._use_reader() as reader, reader.activate_pass():
+            yield
 
     def get_cursor(self) -> object:
-        return self._reader and self._reader.save_cursor()
+        if self._reader is None:
+            return None
+        with self._use_reader() as reader:
+            return reader.save_cursor()
 
     def list_verified_objects(self) -> list[object]:
         """Return the objects whose changes a resume reproduces, or refuses by name."""
@@ -159,6 +166,21 @@ class TorchLoader:
         self._invalidate_batch()
         if self._reader:
             self._reader.close()
+
+    @contextmanager
+    def _use_reader(self) -> Iterator[LoaderBatchReader]:
+        """Whatever changes the dataset outside this block is a step."""
+        reader = self._get_reader()
+        if self._is_reading or reader.cursor.has_step_writes:
+            yield reader
+            return
+        reader.cursor.has_step_writes = reader.monitor.step_writes.has_changed()
+        self._is_reading = True
+        try:
+            yield reader
+        finally:
+            self._is_reading = False
+        reader.monitor.step_writes.end_read()
 
     def _get_reader(self) -> LoaderBatchReader:
         if self._reader is None:

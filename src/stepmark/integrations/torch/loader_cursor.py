@@ -63,6 +63,7 @@ class LoaderCursor(msgspec.Struct):
         epoch_ends: For each epoch up to the last that had fewer than `epoch_steps` batches on every
             rank, the number of steps from the first position to its end.
         values: The result of VariableValues.save_values for `changes`.
+        has_step_writes: Whether code outside the loader is known to have changed one of those.
     """
 
     seeds: list[int]
@@ -86,6 +87,7 @@ class LoaderCursor(msgspec.Struct):
     record_digests: dict[str, int] | None = None
     epoch_ends: list[int] = []
     values: dict[str, tuple[bool, Any]] = {}
+    has_step_writes: bool = False
 
 
 def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:

@@ -153,9 +153,11 @@ class LoaderResume:
         yield from map(Attempt, hints)
         yield from (Attempt(hint, assigns_values=True) for hint in hints[:1] if saved.values)
         yield Attempt(saved.origin)
+        if saved.values and not saved.has_step_writes:
+            yield Attempt(new_epoch, assigns_values=True)
         # Earlier batches may have depended on earlier values of the state or of the variables.
         latest = [p for p in (end, saved.hint) if p.loader_state and can_seek(p.loader_state)]
-        for position in [*latest, new_epoch] if saved.values else ():
+        for position in [*latest, new_epoch] if saved.has_step_writes else ():
             yield Attempt(position, compares_batches=False, assigns_values=True)
         if uses_state:
             hints = [*latest, new_epoch, *([LoaderPosition()] if new_epoch.epoch else [])]

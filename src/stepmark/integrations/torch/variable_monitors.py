@@ -23,6 +23,7 @@ from stepmark.integrations.torch.loader_variables import (
 )
 from stepmark.integrations.torch.process_seeds import BatchSeeder
 from stepmark.integrations.torch.record_variables import RecordVariables
+from stepmark.integrations.torch.step_writes import StepWrites
 from stepmark.integrations.torch.variable_values import SavedValues, VariableValues
 from stepmark.protocol.text import join_names
 from stepmark.state.codec.generators import get_global_states
@@ -87,6 +88,7 @@ class VariableMonitor:
         """Set `records`. Call it once, before the restore: it reads every row of each table."""
         self.records = RecordVariables(self._initial_reader, report_progress)
         self._values = VariableValues(self._initial_reader.values)
+        self.step_writes = StepWrites(self._values.owners)
         del self._initial_reader
 
     def check_process_copies(self) -> None:

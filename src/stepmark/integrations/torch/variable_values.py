@@ -40,6 +40,8 @@ class VariableValues:
             if type(value) in _REFILLED_TYPES and _find_fields(name, variables) is not None
             if _is_small_data(value)
         }
+        found = (_find_fields(name, variables) for name in variables)
+        self.owners = list({id(fields): fields for fields in found if fields is not None}.values())
 
     def save_values(self, names: Iterable[str], variables: dict[str, Any]) -> SavedValues:
         """An object that the loop has assigned is not copied, so a snapshot keeps its aliases."""

@@ -31,7 +31,7 @@ class FinalSnapshot:
         self._data = np.empty(capture.size_bytes, np.uint8)
         capture.write_into(self._data.data, thread_count)
         self._get_modules, self._thread_count = get_modules, thread_count
-        self._digests = self._digest_weights()
+        self._digests, self._keys = self._digest_weights(), list(get_modules())
         self._changes: Capture | None = None
 
     def add_changed_weights(self) -> None:
@@ -40,8 +40,13 @@ class FinalSnapshot:
             if self._digest_weights() == self._digests:
                 return
             self._changes = _capture_values(self._get_modules())
+            self.size_bytes += self._changes.size_bytes
         except UsageError as error:
-            self._changes = _capture_values(dict.fromkeys(self._get_modules(), str(error)))
+            self.add_refusal(str(error))
+
+    def add_refusal(self, reason: str) -> None:
+        """Call it in place of `add_changed_weights`, so that an export fails with `reason`."""
+        self._changes = _capture_values(dict.fromkeys(self._keys, reason))
         self.size_bytes += self._changes.size_bytes
 
     def write_into(self, buffer: memoryview, thread_count: int) -> None:
