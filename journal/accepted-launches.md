@@ -12,7 +12,7 @@ There are two points of acceptance, because the nodes can compare a command with
 | Refused by | What stays as it was |
 |---|---|
 | The command, before it starts a node | Every byte. The checks precede the lease, and a new directory is removed again. |
-| The nodes, before the ranks have restored their states | Every byte of each archive. The job's state, checkpoints, output, options and view of its archive. |
+| The nodes, before the launch has completed a step | Every byte of each archive. The job's state, checkpoints, output, options and view of its archive. |
 
 The second kind still writes `launch.json`, the ballot, the process ids and the launch's log: its events, its timeline and `Outcome.refusal`.
 `LaunchSection.cleared_outcome` already marked a launch as not yet accepted, but only after an outcome. It now does so for every job with a checkpoint, and
@@ -30,12 +30,15 @@ The second kind still writes `launch.json`, the ballot, the process ids and the 
 A wrong guess: delaying the copy seemed to change nothing else. But the schedule then took the resumed checkpoint for a new one, and
 `test_launch_after_a_crash_archives_a_new_checkpoint` failed. It now observes the interval while it waits.
 
+Another: the first version accepted a launch once its ranks had restored their states. But they report that before they request a batch, and check lost variables
+and earlier formats only then. A refused upgrade still converted its archive, which only the run with the real 0.3.0 showed.
+
 ## Cost
 
-A launch's first copy starts after the restore. An imported job has no copy before its first commit, like a new job.
+A launch's first copy starts after its first step. A `UsageError` in that step counts as a refusal. An imported job has no copy before its first commit, like a new job.
 
 ## Left
 
 - Except during a resize, an exception in the job's set-up is a failure, and no refusal: the job becomes `failed`, and its last copy is made.
 - `--from-archive A --archive A` takes the archive from a job that still runs. The archive of a running job looks like that of a lost one.
-- The store's owner is read in the background. If that takes longer than the restore, another job's URL fails the job instead of refusing the launch.
+- The store's owner is read in the background. If that takes longer than the first step, another job's URL fails the job instead of refusing the launch.

@@ -5,7 +5,7 @@
 **Cause.** The ranks refuse a checkpoint only after the election has rewritten the record, and a last copy followed.
 
 **Fix.** The archive stays, because the launch is not [accepted](../accepted-launches.md). The launcher links the earlier files into `before-upgrade`,
-deletes that once the job runs, and otherwise names it. The earlier release resumes there. Writing the earlier format until the acceptance would need
+deletes that at the first commit, and otherwise names it. The earlier release resumes there. Writing the earlier format until the acceptance would need
 a writer for each format. Putting the files back automatically would give the storage nodes old disk images, on machines that may disagree about the
 outcome.
 

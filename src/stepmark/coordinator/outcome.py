@@ -60,11 +60,18 @@ class OutcomeDecision:
         self.outcome = replace(outcome, launch_ids=launch_ids)
 
     def fail_launch(self, record: ControlRecord, message: str, has_restored: bool) -> None:
-        """Until its ranks have restored their states, a launch fails without failing the job."""
+        """Until it has completed a step, a launch fails without failing the job.
+
+        The ranks check a checkpoint also at their first batch, and at the end of that step.
+        """
         previous = record.outcome or record.launch.cleared_outcome
         if record.checkpoints and not is_launch_recorded(self._context, record):
             previous = previous or INTERRUPTED_OUTCOME
-        if previous and not has_restored:
+        has_stepped = has_restored and any(
+            (report.failure or report.progress).step > record.get_committed_step()
+            for report in self._context.registry.agents.values()
+        )
+        if previous and not has_stepped:
             self._keep_outcome(record, replace(previous, refusal=message))
         else:
             self.end_launch(record, Outcome("failed", message))
@@ -84,7 +91,7 @@ class OutcomeDecision:
     def _adjust_early_outcome(
         self, record: ControlRecord, previous: Outcome, outcome: Outcome
     ) -> Outcome:
-        """Return the outcome of a launch whose ranks have not restored their states."""
+        """Return the outcome of a launch that has not been accepted."""
         if outcome.original_launch_ids is not None:
             return outcome
         if outcome.state == "failed" and record.world_size != record.get_worker_count():

@@ -1,4 +1,4 @@
-"""Keeps a run directory of an earlier release until this release has accepted its job.
+"""Keeps a run directory of an earlier release until this release has committed a step.
 
 The election converts the directory before the ranks can refuse its checkpoint, and the remedy for
 some refusals is to finish the job with the earlier release.
@@ -35,6 +35,7 @@ class UpgradeBackup:
         self._partial = run_dir / f".{KEPT_NAME}.partial"
         self._deletion: threading.Thread | None = None
         self._exists = False
+        self._resumed_step: int | None = None
         try:
             shutil.rmtree(self._partial, ignore_errors=True)
             self._create_backup(run_dir)
@@ -44,7 +45,9 @@ class UpgradeBackup:
             shutil.rmtree(self._partial, ignore_errors=True)
 
     def show_status(self, status: JobStatus) -> None:
-        if status.state == "running":
+        if status.state == "running" and self._resumed_step is None:
+            self._resumed_step = status.committed_step
+        if self._has_committed(status):
             self._start_deletion()
         self._observer.show_status(status)
 
@@ -52,8 +55,8 @@ class UpgradeBackup:
         self._observer.show_log_line(line)
 
     def end_launch(self, status: JobStatus) -> Path | None:
-        """Return the backup if the launch has failed before it ran."""
-        if status.state == "finished":
+        """Return the backup if the launch has failed before its first commit."""
+        if status.state == "finished" or self._has_committed(status):
             self._start_deletion()
         if self._deletion:
             self._deletion.join(DELETION_TIMEOUT_SECONDS)
@@ -61,6 +64,9 @@ class UpgradeBackup:
             with suppress(OSError):
                 return self._complete.rename(self._kept)
         return None
+
+    def _has_committed(self, status: JobStatus) -> bool:
+        return self._resumed_step is not None and status.committed_step > self._resumed_step
 
     def _create_backup(self, run_dir: Path) -> None:
         patterns = (f"{role}*/{STATE_FILE}" for role in ("storage", "witness"))

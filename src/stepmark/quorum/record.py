@@ -415,7 +415,7 @@ class LaunchSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     """Every rank's function has returned after the newest checkpoint."""
     outcome: Outcome | None = None
     cleared_outcome: Outcome | None = None
-    """Of the previous launch, until the ranks of the newest one have restored their states."""
+    """Of the previous launch, until the newest one has completed a step."""
     cleared_options: LaunchOptions | None = None
     """Of the previous launch, for as long. A refusal puts them back."""
 

@@ -1,6 +1,6 @@
 """Decides whether a launch may write to its --archive. See journal/accepted-launches.md.
 
-A launch is accepted once its ranks have restored their states. One that is refused must leave the
+A launch is accepted once it has completed a step. One that is refused must leave the
 archive, its owner and the record's view of it as they were.
 """
 

@@ -33,7 +33,8 @@ class LaunchWriter:
             record = record.replace_launch(world_size=self._choose_world_size(record))
         if inputs.has_ended:
             return record.launch
-        if inputs.group and inputs.group.is_running:
+        group = inputs.group
+        if group and group.is_running and group.step > record.get_committed_step():
             record = record.replace_launch(cleared_outcome=None, cleared_options=None)
         return self._formation.update_record(self._add_launchers(record)).launch
 
