@@ -6,7 +6,7 @@ from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
 from stepmark.quorum.record import has_majority
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
-from tests.simulation.domain_faults import assign_domains
+from tests.simulation.domain_faults import assign_domains, check_redundancy
 from tests.simulation.notice_faults import create_notice, send_notice
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
@@ -283,6 +283,48 @@ def test_second_wave_of_notices_leaves_two_machines_with_a_majority(waves, is_se
     assert not list_unreadable_keys(cluster, cluster.checker.live_objects.values())
     assert has_majority(cluster.checker.newest, {h.disk.state.node_id for h in cluster.hosts})
     assert "data" not in getattr(cluster.checker.newest.outcome, "message", "")
+
+
+@pytest.mark.parametrize("lost_count", [1, 2])
+def test_evacuation_to_two_machines_does_not_wait_for_one_that_has_crashed(lost_count):
+    cluster = start_machines(5, 2, step_count=300)
+    lost, signalled = cluster.hosts[-lost_count:], cluster.hosts[2:-lost_count]
+    for host in lost:
+        for node in list(host.processes.values()):
+            cluster.crash_node(node)
+        cluster.destroy_host(host)
+    signal_hosts(cluster, signalled)
+    node_ids = {host.disk.state.node_id for host in cluster.hosts[:2]}
+    cluster.run_until(
+        lambda: (
+            has_majority(cluster.checker.newest, node_ids)
+            and can_resume_without(cluster, signalled)
+        ),
+        2 * FAILURE_TIMEOUT,
+    )
+
+
+def test_sigterm_to_three_and_soon_to_all_five_machines_keeps_the_voters_and_the_parity():
+    cluster = start_machines(5, 2, step_count=300)
+    signal_hosts(cluster, cluster.hosts[2:])
+    cluster.run_for(0.8 * FAILURE_TIMEOUT)
+    signal_hosts(cluster, cluster.hosts[:2])
+    cluster.run_until(lambda: cluster.checker.newest.outcome, 2 * FAILURE_TIMEOUT)
+    check_redundancy(cluster, cluster.checker.newest, 2)
+
+
+def test_served_job_regains_its_parity_when_the_signalled_machines_return():
+    cluster = start_machines(5, 2, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    signal_hosts(cluster, hosts := cluster.hosts[2:])
+    cluster.run_until(lambda: len(get_leader_status(cluster).released_launchers) == 3)
+    assert cluster.checker.newest.membership.parity_count == 1
+    cluster.cut_power(*hosts)
+    cluster.launch_id += 1
+    cluster.start(*hosts)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    check_redundancy(cluster, cluster.checker.newest, 2)
 
 
 def test_evacuation_outlasts_a_short_silence_of_a_remaining_machine():

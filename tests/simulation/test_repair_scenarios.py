@@ -160,7 +160,10 @@ def test_repair_outlasts_generations_that_are_shorter_than_one_rewrite(phase):
     cluster.run_until(lambda: not cluster.checker.newest.index.open_rewrites, FAILURE_TIMEOUT)
 
 
-def test_objects_are_widened_if_no_checkpoint_fits_after_a_node_has_returned(monkeypatch):
+@pytest.mark.parametrize("is_signalled", [False, True])
+def test_objects_are_widened_if_no_checkpoint_fits_after_a_node_has_returned(
+    monkeypatch, is_signalled
+):
     monkeypatch.setattr(tolerance, "MINIMUM_FRAGMENT_BYTES", 1)
     write_fragment = StorageNode.write_fragment
 
@@ -178,7 +181,14 @@ def test_objects_are_widened_if_no_checkpoint_fits_after_a_node_has_returned(mon
     cluster.run_for(3 * LONG_WAIT_SECONDS)
     assert {s.data_count for s in cluster.checker.newest.checkpoints[-1].list_objects()} == {2}
     cluster.start(host)
-    cluster.run_to_end()
+    if not is_signalled:
+        cluster.run_to_end()
+        return
+    cluster.run_until(lambda: list_rewrites(cluster))
+    for each in cluster.hosts:
+        cluster.send_command(create_notice(each))
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert get_leader_status(cluster).state in ("waiting", "stopped")  # The commands then exit.
 
 
 def test_spare_with_a_hung_disk_gets_neither_a_rank_nor_a_repair():

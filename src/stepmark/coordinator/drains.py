@@ -170,22 +170,23 @@ class Drains:
         chosen = [drain for drain in drains if drain.is_complete or drain.is_forced]
         signalled = frozenset(self._find_live_nodes(d for d in chosen if not d.is_complete))
         is_ending = is_ending or is_stopping or record.outcome is not None
-        if not is_ending and self._may_proceed(record, chosen):
+        forced_requests = [request for request in requests if request.is_forced]
+        evacuation = (
+            self._choose_evacuation(record, chosen + forced_requests) if signalled else None
+        )
+        may_go_on = not (is_ending or (evacuation and self._lacks_storage(record, chosen)))
+        if may_go_on and self._may_proceed(record, chosen):
             for drain in drains:
                 if drain not in chosen and self._may_proceed(record, [*chosen, drain]):
                     chosen.append(drain)
             plan = self._create_plan(record, chosen)
             return plan._replace(signalled_nodes=signalled, has_deadline=bool(signalled))
-        forced_requests = [request for request in requests if request.is_forced]
-        cause = self._find_evacuation_cause(record, chosen + forced_requests) if signalled else None
-        if cause is None:
+        if evacuation is None:
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
             return plan._replace(must_stop=is_stopping or not is_ending, signalled_nodes=signalled)
         config = self._context.config
         spread_seconds = NOTICE_SPREAD_HEARTBEATS * config.heartbeat_seconds
-        if (
-            cause == "votes"
-        ):  # They move quickly, and SIGTERM may be reaching one machine at a time.
+        if evacuation == "reduced":  # SIGTERM may be reaching all machines, one at a time.
             spread_seconds = config.failure_timeout
         recent = set(operations.list_drains(now - spread_seconds)).intersection(chosen)
         chosen = [drain for drain in chosen if drain not in recent]
@@ -194,7 +195,9 @@ class Drains:
             if not recent:
                 self._released_nodes = signalled
                 return plan._replace(signalled_nodes=signalled)
-        elif not is_ending and cause == "data" and self._may_proceed_without_spares(record, chosen):
+        elif (
+            may_go_on and evacuation == "full" and self._may_proceed_without_spares(record, chosen)
+        ):
             plan = self._create_plan(record, chosen)
         else:
             plan = self._create_evacuation_plan(record, chosen, may_remove_votes=not recent)
@@ -235,11 +238,13 @@ class Drains:
         storage_count = len(remaining.intersection(self._registry.storage))
         may_remove_votes &= storage_count >= MIN_EVACUATION_DOMAINS
         lacks_quorum = not has_quorum(record, dict.fromkeys(remaining, False))
+        kept = set(remaining)
         if storage_count < MINIMUM_VOTERS:  # One signalled node keeps its vote.
+            kept.update(sorted(leaving.keys() & record.voters)[:1])
             lacks_quorum = not has_majority(record, remaining)
         if may_remove_votes and (lacks_quorum or not self._can_store(record, remaining)):
             # The tolerance follows the voters. An absent voter would be needed for the restart.
-            removed = record.get_members() - remaining
+            removed = record.get_members() - kept
             plan = plan._replace(removed_nodes=frozenset(removed), needs_other_voters=lacks_quorum)
         return plan._replace(process_ids=plan.process_ids.union(leaving.values()))
 
@@ -257,12 +262,20 @@ class Drains:
         domains = (nodes[node].info.failure_domain for node in node_ids if node in nodes)
         return tolerance.count_fragments(domains) > tolerance.parity_count
 
-    def _find_evacuation_cause(
+    def _lacks_storage(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
+        """Unlike _can_afford, it waits for no machine that is gone, because a notice is short."""
+        launchers, nodes = {drain.launcher for drain in drains}, self._list_remaining_nodes()
+        remaining = [(r, i.failure_domain) for r, i in nodes if _get_launcher(i) not in launchers]
+        shortages = find_shortages(remaining, 0, get_tolerance(record), 0)
+        return "storage" in shortages and not self._is_starting
+
+    def _choose_evacuation(
         self, record: ControlRecord, drains: Sequence[Drain]
-    ) -> Literal["data", "votes"] | None:
+    ) -> Literal["full", "reduced"] | None:
         """Return None if the other machines cannot take the data, or need not.
 
-        Two machines mean a parity of 1 and three voters, so they take only what would be lost.
+        A reduced one, to two machines, leaves three voters and may lower the parity to 1. So it
+        needs data or a majority that would be lost.
         """
         launchers, parity_count = {d.launcher for d in drains}, record.membership.parity_count
         nodes, signalled = self._registry.storage, self._find_live_nodes(drains)
@@ -283,7 +296,7 @@ class Drains:
         if len(set(domains.values())) < MIN_EVACUATION_DOMAINS:
             return None
         if len(domains) > min(parity_count, RETAINED_PARITY_COUNT):
-            return "data"
+            return "full"
         remaining = set(self._receivers)
         if record.outcome:  # Serving machines that are ended one by one keep their disks.
             names = record.membership.node_names
@@ -293,8 +306,8 @@ class Drains:
             len(remaining.intersection(stored.holders)) < stored.data_count
             for stored in record.iterate_objects()
         ):
-            return "data"
-        return None if has_majority(record, remaining) else "votes"
+            return "reduced"
+        return None if has_majority(record, remaining) else "reduced"
 
     def _list_remaining_nodes(self) -> list[tuple[Role, NodeInfo]]:
         """A node that has just exited counts if its launcher, which restarts it, is still live."""

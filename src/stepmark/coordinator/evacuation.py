@@ -51,7 +51,7 @@ class Evacuation:
         )
         if not is_pending:
             self._progress_time = None
-        elif is_moving_data or self._progress_time is None:
+        elif is_moving_data or plan.has_recent_notice or self._progress_time is None:
             self._progress_time = now
         timeout = BLOCKED_TIMEOUTS * self._context.config.failure_timeout
         self.is_waiting = self._progress_time is not None and now - self._progress_time < timeout

@@ -315,7 +315,7 @@ class Leader:
                 ]
                 group.checkpoints.replace_upload(now, leaving, self.storage)
             # Another attempt would take the space that the wider objects need.
-            is_widening = self.rewrites.plan.is_widening and not self.rewrites.last_error
+            is_widening = self.rewrites.plan.is_widening and self.rewrites.is_moving_data
             can_store = self.storage.can_store() and not is_widening
             group.advance_checkpoints(now, record, can_store, due, hold)
         return LeaderDecision.CONTINUE

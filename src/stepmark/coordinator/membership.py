@@ -13,7 +13,7 @@ from stepmark.quorum.identities import find_successors
 from stepmark.quorum.manifests.replication import StorageSet
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Location, has_majority
-from stepmark.quorum.tolerance import fit_parity_count, update_parity_count
+from stepmark.quorum.tolerance import RETAINED_PARITY_COUNT, fit_parity_count, update_parity_count
 
 
 class Membership:
@@ -90,8 +90,8 @@ class Membership:
         eligible = self._list_eligible_nodes(record, nodes, drains)
         if not is_ending:
             record = self._update_coding(record, nodes, eligible, drains)
-        elif (parity_count := update_parity_count(record, ())) < record.membership.parity_count:
-            record = record.replace_membership(parity_count=parity_count)
+        else:
+            record = _update_ended_parity(record, eligible, drains)
         previous = self.candidates
         self.candidates = self._choose_members(record, nodes, eligible, drains, is_ending)
         if self.candidates is None:
@@ -206,6 +206,20 @@ class Membership:
             wiped,
         )
         return tuple(sorted(selection.choose_voters()))
+
+
+def _update_ended_parity(
+    record: ControlRecord, eligible: LiveNodes, drains: DrainPlan
+) -> ControlRecord:
+    """It rises only from 1, to which an evacuation may have lowered it before nodes returned."""
+    current_count = record.membership.parity_count
+    may_rise = current_count < RETAINED_PARITY_COUNT and not drains.signalled_nodes
+    reports = eligible.values() if may_rise and record.outcome else ()
+    domains = (report.info.failure_domain for report in reports if not report.is_witness)
+    parity_count = update_parity_count(record, domains)
+    if parity_count == current_count:
+        return record
+    return record.replace_membership(parity_count=parity_count)
 
 
 def _fit_parity(record: ControlRecord, eligible: LiveNodes) -> ControlRecord:

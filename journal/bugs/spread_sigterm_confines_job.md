@@ -1,0 +1,13 @@
+# SIGTERM to all five machines within 1.5 s left a job that two losses destroyed
+
+**Found by** the tester of the fixes, a model.
+
+**Symptom.** Three machines got SIGTERM, and the other two 1.5 s later. The job stopped with three voters and a parity of 1, without a message.
+
+**Cause.** A regression of the [evacuation to two machines](notice_leaves_two_machines.md), which began after two heartbeats.
+
+**Fix.** It begins after a failure timeout without a further notice. Until then, a checkpoint that would depend on the signalled machines waits.
+
+**Cost.** A notice that leaves two machines must be 5 s longer. With a longer spread than that, the job still stops on those two.
+
+**Tests.** `test_sigterm_to_three_and_soon_to_all_five_machines_keeps_the_voters_and_the_parity` in `tests/simulation/test_evacuation_scenarios.py`.
