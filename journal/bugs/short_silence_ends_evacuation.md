@@ -6,7 +6,7 @@
 
 **Cause.** For that moment, too few domains seemed to remain. The fix for [machines that were just lost](lost_machines_delay_stop.md) had removed the grace period.
 
-**Fix.** A node that has been live during the notice counts for three failure timeouts, unless SIGTERM has reached every live machine.
+**Fix.** A node that has been live during the notice counts for three failure timeouts, also in the generation that its silence begins, unless SIGTERM has reached every live machine.
 
 **Cost.** If that machine is gone for good, the stop takes two failure timeouts longer.
 

@@ -327,12 +327,16 @@ def test_served_job_regains_its_parity_when_the_signalled_machines_return():
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 
-def test_evacuation_outlasts_a_short_silence_of_a_remaining_machine():
+@pytest.mark.parametrize("has_stopped", [False, True])
+def test_evacuation_outlasts_a_short_silence_of_a_remaining_machine(has_stopped):
+    """Before the ranks have stopped, the silence begins a generation."""
     cluster = start_machines(5, 5)
     slow_down_rewrites(cluster, FAILURE_TIMEOUT / 2)
     cluster.send_command(Command("stop"))
     signal_hosts(cluster, hosts := cluster.hosts[2:])
-    cluster.run_until(lambda: cluster.find_leader().machine.leader.evacuation.is_waiting)
+    cluster.run_for(FAILURE_TIMEOUT / 10)
+    if has_stopped:
+        cluster.run_until(lambda: cluster.find_leader().machine.leader.evacuation.is_waiting)
     silent = next(host for host in cluster.hosts[:2] if host is not cluster.find_leader().host)
     partition = cluster.partition_network([silent])
     cluster.run_for(1.3 * FAILURE_TIMEOUT)

@@ -20,7 +20,7 @@ from stepmark.protocol.config import MINIMUM_VOTERS, Role
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord, Drain, has_majority, has_quorum
+from stepmark.quorum.record import ControlRecord, Drain, Location, has_majority, has_quorum
 from stepmark.quorum.tolerance import RETAINED_PARITY_COUNT, get_tolerance
 
 MAX_RECORDED_DRAINS = 1000
@@ -66,8 +66,9 @@ class Drains:
         """From this attempt on, no placement has a node of the plan."""
         self._released_nodes: Set[int] = frozenset()
         """They have left a served job without an evacuation, and may still look live."""
-        self._receivers: dict[int, NodeInfo] = {}
+        self._receivers: dict[int, Location] = {}
         """The storage nodes that stay. One that has been live during the notice may be silent."""
+        self._recently_absent: Set[int] | None = None
         self._is_starting = True
         """Live nodes may have yet to connect to this coordinator."""
 
@@ -78,8 +79,13 @@ class Drains:
         operations: Operations,
         next_attempt: int,
         is_ending: bool,
+        recently_absent: Set[int],
     ) -> DrainPlan:
         """is_ending: the leader has decided the job's outcome."""
+        if self._recently_absent is None:  # The silence of a receiver may have begun a generation.
+            silent = recently_absent & set(record.storage_nodes)
+            self._receivers = {node: record.get_location(node) for node in silent}
+        self._recently_absent = recently_absent
         self._is_starting = now - self._registry.start_time < self._context.config.failure_timeout
         launchers = tuple(drain.launcher for drain in operations.list_drains() if drain.is_forced)
         plan = self._choose_plan(now, record, operations, is_ending)
@@ -280,18 +286,22 @@ class Drains:
         launchers, parity_count = {d.launcher for d in drains}, record.membership.parity_count
         nodes, signalled = self._registry.storage, self._find_live_nodes(drains)
         expected = {info.name for _, info in self._registry.list_expected_nodes()}
+        machines = {machine for machine, _ in launchers}
         self._receivers = {
-            node: info
-            for node, info in (self._receivers | {n: r.info for n, r in nodes.items()}).items()
-            if info.name in expected and _get_launcher(info) not in launchers
+            node: location
+            for node, location in self._receivers.items()
+            if node in (self._recently_absent or ()) and location.machine not in machines
+        } | {
+            node: Location(report.info.machine, report.info.failure_domain)
+            for node, report in nodes.items()
+            if node not in signalled
         }
         if self._receivers.keys().isdisjoint(nodes):  # SIGTERM has reached every live machine.
             self._receivers = {}
-        infos = [info for role, info in self._list_remaining_nodes() if role == "storage"]
-        domains = {
-            info.name: info.failure_domain
-            for info in (*infos, *self._receivers.values())
-            if _get_launcher(info) not in launchers
+        domains = dict(self._receivers.values()) | {
+            info.machine: info.failure_domain
+            for role, info in self._list_remaining_nodes()
+            if role == "storage" and _get_launcher(info) not in launchers
         }
         if len(set(domains.values())) < MIN_EVACUATION_DOMAINS:
             return None

@@ -220,19 +220,19 @@ class Leader:
         record, registry = self.record, self._context.registry
         self._operations.discard_ended_requests(record)
         is_ending = self._outcome is not None
+        self._membership.observe_nodes(now, record, registry.get_acceptors())
+        absent = self._membership.recently_absent
         plan = self.drains.update_plan(
-            now, record, self._operations, self._attempts.next_number, is_ending
+            now, record, self._operations, self._attempts.next_number, is_ending, absent
         )
         self._must_stop = plan.must_stop or self._is_at_stop_step()
         self.draining = set(plan.process_ids)
         self.storage = self._storage_view.get_map(record, self.group, plan)
-        self._membership.observe_nodes(now, record, registry.get_acceptors())
         nodes = self._membership.choose_storage_nodes(record, registry.storage, plan)
         self._proposer.set_storage_set(nodes)
         if self.group and self.group.has_lost_agent() and not is_ending:
             return  # The generation ends in this tick, and a new plan would delay the election.
         # No repair waits for a node that has left after a notice, or while another one has one.
-        absent = self._membership.recently_absent
         absent = frozenset() if plan.has_deadline else absent - self.drains.list_reclaimed(record)
         self.rewrites.plan_tasks(record, self.storage, absent)
 
