@@ -43,7 +43,8 @@ def test_changed_settings_are_refused_by_name(job, tmp_path):
     assert "args differ at argument 1 (--fast)" in message
     assert "--allow-change code" in message
     status = job.read_json("status")
-    assert (status["state"], status["committed_step"]) == ("failed", 5)
+    assert (status["state"], status["committed_step"]) == ("interrupted", 5)
+    assert "the last launch was refused" in status["message"]
     assert job.read_lines("executed") == executed
 
     job.run(target=target, allow_change="code")
