@@ -1,59 +1,85 @@
 """One expected failure for each bug in docs/known-issues.md that a script shows.
 
 A script runs the real programs. It exits 1 if the bug shows, 0 if the promise holds, and 2 if its setup failed.
-`--control` leaves its trigger out. Some need root, strace, nftables or iproute2. A fix replaces its script by a
-deterministic test, and removes the name from scripts.txt.
+`--control` leaves its trigger out. Some need root, a C compiler, strace, nftables or iproute2. A fix replaces its
+script by a deterministic test, and removes the name from scripts.txt.
+
+scripts.txt lists the longest scripts first. A name may be followed by tags:
+
+- `timing`: a race or the machine's load decides whether the bug shows, so the script may pass.
+- `expensive`: it mounts or freezes loop devices, needs gigabytes or takes over 200 s. It runs only with `--expensive`.
+
+The scripts use fixed ports, so each gets its own network, mount and PID namespaces, and is skipped without them.
 
 pytest collects this directory only if it is named: `scripts/test tests/known_bugs`.
 """
 
 import os
-import signal
 import subprocess
 import sys
-from contextlib import suppress
+import tempfile
 from pathlib import Path
 
-import psutil
 import pytest
 
 DIRECTORY = Path(__file__).parent
-NAMES = (DIRECTORY / "scripts.txt").read_text().split()
 TIMEOUT_SECONDS = 280
+EXPENSIVE_TIMEOUT_SECONDS = 900
+UNSHARE_COMMAND = [
+    *["unshare", "--net", "--mount-proc", "--pid", "--fork", "--kill-child"],
+    *([] if os.geteuid() == 0 else ["--map-root-user"]),
+    # bash is PID 1. It reaps orphans, and its exit kills every process of the namespace.
+    *["bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"],
+]
 
 
 class BugShownError(Exception):
     pass
 
 
-def run_script(path, log_path):
-    """Return the exit code, or None after the timeout."""
-    with log_path.open("wb") as log:
-        process = psutil.Popen(
-            [sys.executable, path],
+def list_parameters():
+    parameters = []
+    for line in (DIRECTORY / "scripts.txt").read_text().splitlines():
+        name, *tags = line.split()
+        assert set(tags) <= {"timing", "expensive"}, line
+        marks = [pytest.mark.xfail(strict="timing" not in tags, raises=BugShownError, reason="a known issue")]
+        parameters.append(pytest.param(name, "expensive" in tags, id=name, marks=marks))
+    return parameters
+
+
+@pytest.fixture(scope="module")
+def require_namespaces():
+    result = subprocess.run([*UNSHARE_COMMAND, "true"], capture_output=True, text=True)
+    if result.returncode:
+        pytest.skip(f"cannot create namespaces: {result.stderr}")
+
+
+def run_script(path, timeout_seconds):
+    """Return the exit code and the output. After the timeout, SIGINT lets the script thaw its file systems."""
+    timeout_command = ["timeout", "--foreground", "--signal=INT", "--kill-after=10", str(timeout_seconds)]
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        result = subprocess.run(
+            [*UNSHARE_COMMAND, *timeout_command, sys.executable, path],
             stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
-            env=os.environ | {"AWS_EC2_METADATA_DISABLED": "true"},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            errors="replace",
+            env=os.environ | {"AWS_EC2_METADATA_DISABLED": "true", "TMPDIR": directory},
             start_new_session=True,
         )
-    with suppress(psutil.TimeoutExpired):
-        return process.wait(TIMEOUT_SECONDS)
-    processes = [process, *process.children(recursive=True)]
-    process.send_signal(signal.SIGINT)  # The script then removes its namespaces and files.
-    for survivor in psutil.wait_procs(processes, 10)[1]:
-        with suppress(psutil.NoSuchProcess):
-            survivor.kill()
-    return None
+    return result.returncode, result.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=BugShownError, reason="a known issue")
-@pytest.mark.parametrize("name", NAMES)
-def test_promise_holds(name, tmp_path):
-    path, log_path = DIRECTORY / f"{name}.py", tmp_path / "script.log"
+@pytest.mark.timeout(0)  # run_script has its own.
+@pytest.mark.usefixtures("require_namespaces")
+@pytest.mark.parametrize(("name", "is_expensive"), list_parameters())
+def test_promise_holds(name, is_expensive, pytestconfig):
+    path = DIRECTORY / f"{name}.py"
     assert path.exists()
-    exit_code = run_script(path, log_path)
-    output = log_path.read_text(errors="replace")
+    if is_expensive and not pytestconfig.getoption("expensive"):
+        pytest.skip("runs only with --expensive")
+    exit_code, output = run_script(path, EXPENSIVE_TIMEOUT_SECONDS if is_expensive else TIMEOUT_SECONDS)
+    print(output)
     if exit_code not in (0, 1) or f'Traceback (most recent call last):\n  File "{path}"' in output:
         pytest.skip(f"inconclusive, with exit code {exit_code}: {output[-300:]}")
     if exit_code:

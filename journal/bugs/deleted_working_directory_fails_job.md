@@ -1,0 +1,18 @@
+Status: open
+
+# A replaced working directory fails the job at a later recovery, without a cause
+
+**Found by** the tester of guards, a model.
+
+**Trigger.** The working directory of `run` is deleted and created again. The job uses only absolute paths. Later, workers are killed.
+
+**Symptom.** Steps continue, so nobody notices. The first recovery that starts a new process fails the job: `agent-1 cannot load the job: worker
+process exited with code 1 while importing the job`. The log has a traceback of Stepmark's own import. No committed data is lost. A new `run` from
+such a shell gives the same message, and `records` prints only `error: [Errno 2] No such file or directory`.
+
+**Cause.** `data/index/spare_copies.py` calls `os.getcwd()` at import, before `worker/main.py` can report an error. Workers inherit the deleted
+directory from their agent.
+
+**Elsewhere.** `Path.cwd()` in `worker/program.py`, `_compute_version_3_code_digest`.
+
+**Test.** `tests/known_bugs/guards/deleted_working_directory_fails_job.py`, an expected failure. No fix has been tried.

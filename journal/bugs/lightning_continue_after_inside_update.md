@@ -1,0 +1,19 @@
+Status: open
+
+# `--continue-after` fails if Lightning stopped between two microbatches
+
+**Found by** the tester of the framework adapters, a model.
+
+**Trigger.** `accumulate_grad_batches=4` and `val_check_interval=5`, or any interval that is not a multiple, such as 0.25 of an epoch. `EarlyStopping`
+ends the job inside an update.
+
+**Symptom.** `UsageError: Lightning asks for batch 10 of epoch 0, but the next one is batch 0 of epoch 1. A job cannot skip the rest of an epoch, as
+by returning -1 from on_train_batch_start`. The job does no such thing, and no option continues it. It had also finished at step 3 with a
+`global_step` of 2.
+
+**Cause.** `integrations/lightning/steps.py`: `close` commits the step although `CurrentWindow.batches` still has unapplied microbatches. The cursor
+is then ahead of Lightning's counters, which `prepare_batch` refuses.
+
+**Elsewhere.** `trainer.should_stop` from any hook inside an update. By reading, the Trainer's `should_training_stop` in `on_substep_end`.
+
+**Test.** `tests/known_bugs/frameworks/lightning_continue_after_inside_update.py`, an expected failure. No fix has been tried.
