@@ -681,3 +681,63 @@ Six reproductions of bugs that 0.4.0 had fixed no longer run as written. They we
 | A new leader's options | `test_new_leader_uses_the_options_of_the_launch` | Strict, but simulated |
 | A validation loader with persistent processes | `test_persistent_processes_are_named_and_others_have_the_plain_draws`, `test_resume_has_the_draws_of_an_uninterrupted_run` | Strict |
 | A new base rate under a wrapped optimizer | `test_new_rate_of_a_wrapped_optimizer_is_refused_and_the_advice_works` | Not equal: the change is now refused. The changelog says so. |
+
+## After 0.5.0
+
+These are the existing tests that changed after `2a6fd8bf`, as the models that changed them describe it. This list is not a second reading.
+Tests that only lost an expected-failure mark, or follow a signature or a mock, are not listed.
+
+### Notices and repairs
+
+| Test | Change |
+|---|---|
+| `test_notice_scenarios`: `test_newest_checkpoint_moves_first...` | It became `test_output_and_newest_checkpoint_move_first...`, the plan's order. |
+| `test_job_stops_only_once_the_other_machines_can_resume_it` | It became `test_job_stops_or_waits_...`, with each case with and without `stop`, because such a job now waits. |
+| `test_stop_names_the_machines_whose_data_cannot_move` | It sends `stop`, and one machine remains instead of two, to which data now moves. |
+| `test_request_ends_with_its_launch_in_a_paused_coordinator`, `test_job_resumes_without_the_disks...` | The signalled machines have all agents, so that the job still stops. |
+| `test_repair_rewrites_each_object_once...` | It damages an older checkpoint, because damage to the newest now starts a checkpoint, which every rank hears of. The limits are the same. |
+| `test_3000_checkpoints...` | The record's bound is 2,502 bytes instead of 2,500. It had 2,499, and a 16th field of the index makes msgpack's map header 2 bytes longer. |
+| `test_repair_moves_away_from_a_spare...` | It first ends the spare's witness, because a reported `disk_error` now excludes the spare before its task can stall. |
+| The simulator's fencing check | It admits a write of a key that the node's accepted record lists in `open_rewrites`. |
+| The simulator's coordinators | One without a target keeps `accept_bare_majority`, as the real one does. |
+
+### Coordinators, disks and connections
+
+| Test | Change |
+|---|---|
+| `test_disk_that_was_only_away_for_several_launches_makes_no_backup` | It asserted the old design, and now expects exactly that disk's backup. A new test keeps "no backup" for a disk that missed no checkpoint of a new launch. |
+| `test_job_whose_newest_manifest_is_lost_elects_a_leader_for_a_rollback` | It sends the advised rollback before it expects a leader, and runs the job to its end. |
+| `test_command_in_another_container_is_refused`, an expected failure | The fix merges the domains instead. `..._has_the_same_kernel_id` and `test_container_scenarios.py` replace it. |
+| Five tests of the HMAC handshake in `test_connections.py`, and `test_handshake_messages_do_not_confirm_a_token` | That handshake is gone. They test the Noise handshake, the five in `test_trusted_network.py`. |
+| `test_invalid_frames` | Hellos and `CheckFragment` carry the job id. An unauthenticated peer may get 33 bytes instead of 81. |
+| The audit's `address_not_checked` and `attributes_not_restored` | They follow the source. Only the first was run again, and was detected. |
+
+### Launches, archives and exports
+
+| Test | Change |
+|---|---|
+| `run_until_outcome`, and one assertion each in `test_resize_scenarios` and `test_checkpoint_scenarios` | The refusal of an interrupted job is in `outcome.refusal`, with the same texts. |
+| `test_refused_launch_after_a_rollback_fills_a_new_archive` | It asserted the bug. In `test_launch_without_a_commit_...`, the refusal writes nothing, and a launch that stops at once fills the archive. |
+| `test_archive_conflicts` | `--from-step` with the same URL exits 2 instead of 1. |
+| `test_failed_export_leaves_no_manifest` | It requires the earlier export to be whole. |
+| Four interleavings in `test_archive_command` | They run with expired claims, and the same assertions. |
+| `test_signaled_overwrite_leaves_no_objects[SIGKILL]` | A second command follows, which never publishes. |
+| `test_stored_secrets` | The fingerprint of no arguments ends in `[]`, so the old assertion could never hold. The only occurrence must now be the fingerprint. |
+| `test_export_never_deletes_a_file_that_it_writes` | It allows the deletion of the two claim files, which have unique names. |
+
+### State and input
+
+| Test | Change |
+|---|---|
+| Three cases of `test_change_by_the_loop_is_refused_by_name_before_any_batch_shows_it` | Their values are now restored, which `test_change_by_the_loop_is_restored_before_any_batch_shows_it` compares. |
+| `test_refused_checkpoint_resumes_once_its_variable_is_declared` | It changes bytes, which are still refused. |
+| `test_changed_schedule_replaces_a_positive_rate`, `test_reordered_layers_keep_their_values` | These expected failures now assert a refusal by name, and its remedy. |
+| Five tests of `test_stored_rules`, and three of changed schedules | They pass the option that their new refusal names, with the same assertions. |
+| `test_step_ignores_a_file_that_appears_among_older_files` | A new job refuses that file. The test covers a stored job, a later phase, and a dataset that was created before the loop. |
+| `test_program_that_a_step_has_rewritten...` | Only a generated program may be rewritten. |
+| `test_caller_may_hold_a_lock_that_the_read_of_another_loader_waits_for` | It expects the error that replaced the race. |
+| `test_whole_environment_may_be_copied` | It compares `RANK`, because a copy of `LOCAL_RANK` is no number. |
+| `test_read_ahead` | A comprehension of `step + 1` is refused. |
+| `acceptance/jobs.py`, `fault_job.py`, `test_loader` | They pass `prefetch=8`, which was the default for a `GeneratedDataset`. |
+| `test_early_reads`, and the late import in `test_compiled_shapes` | The first harness no longer calls `end_setup`. The second runs in a new process. |
+| `test_attribute_that_differs_is_refused_unless_it_is_process_local` | Its resize passes `replicated_keys=["model"]`, which a changed attribute now needs. |
