@@ -156,7 +156,7 @@ def terminate_launchers(run, rng):
 
 @register_fault(LIFECYCLE_WEIGHTS, 2)
 def terminate_machine(run, rng):
-    """SIGTERM to one launcher drains its machine. Without a spare it would stop the job."""
+    """SIGTERM to one launcher drains its machine. Without a spare the job would wait."""
     deployment = run.deployment
     if deployment.is_local:
         return None

@@ -61,7 +61,7 @@ def test_drained_machine_leaves_without_a_repeated_step_or_a_lost_fragment():
 
 @pytest.mark.parametrize("is_forced", [False, True])
 def test_drain_without_spare_capacity_stops_the_job_only_if_forced(is_forced):
-    cluster = start_cluster()
+    cluster = start_cluster(workers=1)  # With another agent, the job would wait.
     machine = find_agent(cluster, 0).host.name
     cluster.send_command(Command("drain", machine=machine, is_forced=is_forced))
     cluster.run_until(lambda: cluster.checker.newest.outcome)
