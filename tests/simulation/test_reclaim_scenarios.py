@@ -88,6 +88,24 @@ def test_new_leader_learns_of_a_notice_before_the_launchers_poll_it():
     assert plan.signalled_nodes == {host.disk.state.node_id for host in hosts}
 
 
+def test_standby_does_not_leave_the_election_to_a_signalled_coordinator():
+    """The leader is too slow to notice that its only unsignalled standby and an agent are lost."""
+    cluster = start_fleet(8, 8)
+    PackingModel(cluster)
+    cluster.run_for(20.0)
+    leader = cluster.find_leader()
+    lost, standby = (h for h in cluster.list_coordinator_hosts() if h is not leader.host)
+    cluster.settings = replace(cluster.settings, setup_seconds=90.0)
+    find_agent(cluster, 7).kill_worker()
+    cluster.run_for(20.0)
+    cluster.overload_coordinator(leader, 3.0)
+    cluster.lose_host(lost)
+    for host in (leader.host, standby):
+        cluster.signal_host(host)
+    cluster.run_until(lambda: not leader.machine.leader)
+    cluster.run_until(cluster.find_leader, 2 * cluster.config.failure_timeout)
+
+
 def test_sigterm_to_all_machines_commits_a_long_upload_under_a_slow_leader():
     cluster, results = start_fleet(6, 6), []
     step = cluster.get_committed_step()

@@ -26,7 +26,8 @@ class Handover:
         self._isolation_start_time = now
 
     def may_start_election(self, now: float, known: ControlRecord | None) -> bool:
-        return not (self._is_draining(known) or self._is_in_minority(now)) and now >= self._deadline
+        must_yield = self._is_draining(known) or self._is_in_minority(now, known)
+        return not must_yield and now >= self._deadline
 
     def list_draining_coordinators(self, known: ControlRecord | None) -> set[int]:
         return list_draining_coordinators(self._context, self._list_drains(known))
@@ -45,7 +46,7 @@ class Handover:
             return LeaderDecision.RELEASE_LEADERSHIP
         if decision is LeaderDecision.RELEASE_LEADERSHIP:
             self._deadline = now + timeout
-        elif decision is LeaderDecision.CONTINUE and self._is_in_minority(now):
+        elif decision is LeaderDecision.CONTINUE and self._is_in_minority(now, record):
             return LeaderDecision.RELEASE_LEADERSHIP
         return decision
 
@@ -59,10 +60,15 @@ class Handover:
         recorded = known.membership.drains if known else ()
         return [drain for drain in recorded if drain.is_complete] + self._operations.list_drains()
 
-    def _is_in_minority(self, now: float) -> bool:
-        """Whether another coordinator has long reached enough agents while this one has not."""
+    def _is_in_minority(self, now: float, known: ControlRecord | None) -> bool:
+        """Whether another coordinator has long reached enough agents while this one has not.
+
+        A draining one does not count: it leaves the election to others too.
+        """
         config, registry = self._context.config, self._context.registry
-        others = max((r.agent_count for r in registry.coordinators.values()), default=0)
+        draining = self.list_draining_coordinators(known)
+        counts = (r.agent_count for key, r in registry.coordinators.items() if key not in draining)
+        others = max(counts, default=0)
         is_in_minority = len(registry.agents) < config.workers <= others
         self._minority_start_time = (self._minority_start_time or now) if is_in_minority else None
         return now - (self._minority_start_time or now) > 2 * config.failure_timeout
