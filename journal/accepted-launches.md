@@ -35,10 +35,9 @@ and earlier formats only then. A refused upgrade still converted its archive, wh
 
 ## Cost
 
-A launch's first copy starts after its first step. A `UsageError` in that step counts as a refusal. An imported job has no copy before its first commit, like a new job.
+A launch's first copy starts after its first step. An error in the set-up or in that step counts as a refusal, unless it is a failed replay check. An imported job has no copy before its first commit, like a new job.
 
 ## Left
 
-- Except during a resize, an exception in the job's set-up is a failure, and no refusal: the job becomes `failed`, and its last copy is made.
 - `--from-archive A --archive A` takes the archive from a job that still runs. The archive of a running job looks like that of a lost one.
 - The store's owner is read in the background. If that takes longer than the first step, another job's URL fails the job instead of refusing the launch.

@@ -1,18 +1,12 @@
-Status: open
+# A second rollback on a debugging copy marked the original's archive
 
-# A rollback on a debugging copy marks the original's archive
+**Found by** the tester of these fixes, a model. `--from-archive` was then refused for a job that was never rolled back.
 
-**Found by** the tester of the operator tools' fixes, a model.
+**Cause.** [The note](import_resumes_discarded_history.md) was omitted only while `launch.json` had the original's inode, and any launch replaced
+that.
 
-**Trigger.** A job finishes with `--archive A`. Copy its directory; roll the copy back, run it with `--stop-at-step` and without `--archive`, and roll
-it back again.
+**Fix.** `launch.json` remembers that the directory is a copy, until it is launched with `--archive`. The refusal names the file to delete.
 
-**Symptom.** The second rollback writes `rollback.*` into A. `status --archive A` then says "the job was rolled back to step 40 after its last copy",
-and `--from-archive A` exits 2. The original was never rolled back. It has finished, so no copy deletes the note. The advised `--from-step` is refused
-with `--archive A`, and that refusal advises to omit `--from-step`, so A cannot be continued until somebody deletes the undocumented file.
+**Test.** `test_import_of_a_discarded_step_needs_from_step`.
 
-**Cause.** `cli/operate.py:roll_back` asks `is_original_directory`, but the first rollback's own launch writes the copy's inode to `launch.json`. So
-two rollbacks in a row, or `pin` and a rollback, are enough. With `--join` or a machine's `--dir`, `is_copy` is always false. The journal names the
-case of a launched copy as a cost; the manual does not.
-
-**Test.** `tests/known_bugs/operations/copy_rollback_marks_original_archive.py`, an expected failure. No fix has been tried.
+**Cost.** With `--join`, nothing tells a copy of a job from the original.

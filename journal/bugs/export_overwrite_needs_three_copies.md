@@ -1,16 +1,11 @@
-Status: open
+# `export --overwrite` needed room for three exports
 
-# `export --overwrite` needs room for three exports, and then cannot recover
+**Found by** the tester of these fixes, a model. It failed on a disk with room for 2.4, where 0.5.0 succeeded.
 
-**Found by** the tester of the operator tools' fixes, a model.
+**Cause.** [The new overwrite](overwrite_deletes_manifest_first.md) copied each staged file while the old one still existed.
 
-**Trigger.** A destination with room for 2.4 exports of 2 ranks (by reading, any job with up to 8 ranks, or `--rank N`).
+**Fix.** A directory gets a hard link instead of the copy.
 
-**Symptom.** ENOSPC, exit 1. The manifest then names the staged files of the new step, while the documented names `rank-N.safetensors` hold the old
-step. A repeated command fails too, because both sets stay. Release 0.5.0 succeeds on the same disk.
+**Test.** `test_overwrite_needs_room_for_only_two_exports`.
 
-**Cause.** `safetensors_writer.export_checkpoint` keeps the old files after it has published the staged ones. `unstage_file` then writes a third,
-partial copy of up to 8 ranks at once. After the first publication no manifest names the old files, so a directory could delete them, or link the
-staged ones.
-
-**Test.** `tests/known_bugs/operations/export_overwrite_needs_three_copies.py`, an expected failure. No fix has been tried.
+**Cost.** A store without hard links still needs the room.

@@ -1,17 +1,12 @@
-Status: open
+# An upgrade whose set-up raised an exception kept no backup, and converted the archive
 
-# An upgrade that fails in the set-up deletes `before-upgrade` if the job has an archive
+**Found by** the tester of these fixes, a model. The earlier release could then read neither.
 
-**Found by** the tester of the operator tools' fixes, a model.
+**Cause.** The exception failed the job, so a last copy followed. The status says `running` during that, which deleted [the
+backup](refused_upgrade_converts_run.md).
 
-**Trigger.** A stopped job of 0.5.0 with `--archive`. Resume it with this release, and the code before the loop raises (a package that the new
-environment lacks).
+**Fix.** The backup stays until the first commit, and any failure before a completed step is a refusal.
 
-**Symptom.** Exit 1, no `before-upgrade`, and the archive has format version 7. 0.5.0 reads neither. Without `--archive` the backup is kept.
+**Test.** `test_launch_is_accepted_only_once_it_has_completed_a_step`.
 
-**Cause.** A set-up exception is a failure and no refusal, so a last copy follows. During it the state is `running` ("the job has failed; archiving"),
-and `UpgradeBackup.show_status` deletes the backup at any `running`. That copy also converts the archive, although it holds nothing new, so a kept
-backup could not continue it either.
-
-**Test.** `tests/known_bugs/operations/failed_upgrade_deletes_backup.py`, an expected failure. Since a launch keeps `before-upgrade` until its first commit,
-the backup stays. The archive is still converted, and no fix of that has been tried.
+**Cost.** None.

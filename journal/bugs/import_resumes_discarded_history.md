@@ -9,5 +9,4 @@ commit, because a rollback that fails must leave none. A copy of a local run dir
 
 **Test.** `test_import_of_a_discarded_step_needs_from_step`.
 
-**Cost.** If the command cannot reach the store it warns, and if it is killed just after the commit there is no note. A copy in which a job has since
-been launched counts as the original.
+**Cost.** If the command cannot reach the store it warns, and if it is killed just after the commit there is no note.

@@ -10,4 +10,4 @@ files that it has added.
 **Test.** `tests/cluster/tools/test_destination_claims.py`: `test_overwrite_leaves_a_complete_export_after_each_of_its_changes`, and
 `test_failed_export_leaves_the_destination_as_it_was`.
 
-**Cost.** An overwrite writes twice, and needs room for both exports.
+**Cost.** An overwrite needs room for both exports. Without hard links it writes twice.

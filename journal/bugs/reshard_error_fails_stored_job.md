@@ -4,7 +4,7 @@
 
 **Cause.** Only fatal errors counted as a refusal, and not an exception that reached `--restart-limit`.
 
-**Fix.** Any failure before the resize's commit is a refusal. No step can have run by then.
+**Fix.** Any failure before the launch has completed a step is a refusal, also one in the set-up.
 
 **Test.** `test_exception_in_a_reshard_function_changes_nothing`.
 

@@ -164,14 +164,15 @@ def test_machine_whose_libraries_differ_from_the_checkpoint_gives_its_rank_to_a_
 
 
 @pytest.mark.parametrize("completed_count", [0, 1])
-def test_launch_is_accepted_only_once_it_has_completed_a_step(completed_count):
+@pytest.mark.parametrize("cause", ["fatal", "exception"])
+def test_launch_is_accepted_only_once_it_has_completed_a_step(cause, completed_count):
     cluster = start_cluster(step_count=60, options={"archive_destination": "archive"})
     cluster.send_command(Command("stop"))
     step = wait_for_final_status(cluster).committed_step + completed_count
     expected_files = dict(cluster.archive_store.files)
-    cluster.step_errors.append(StepError("fatal", lambda _host, _rank, current: current == step))
+    cluster.step_errors.append(StepError(cause, lambda _host, _rank, current: current == step))
     cluster.relaunch_job()
     assert wait_for_final_status(cluster).state == "failed"
-    assert len(cluster.list_events("running")) == 2
+    assert len(cluster.list_events("running")) >= 2
     assert cluster.checker.newest.outcome.state == ("failed" if completed_count else "stopped")
     assert (cluster.archive_store.files != expected_files) == bool(completed_count)

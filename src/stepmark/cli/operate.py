@@ -23,7 +23,7 @@ from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.tolerance import Tolerance
 from stepmark.reader.job import Job
-from stepmark.reader.run_directory import is_original_directory
+from stepmark.reader.run_directory import is_copied_directory
 from stepmark.reader.verify import check_checkpoint_readable
 
 POLL_SECONDS = 0.1
@@ -145,7 +145,7 @@ def pin_checkpoint(
 
 
 @use_options(job=open_job)
-def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
+def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.0) -> None:
     """Go back to an older checkpoint. Newer checkpoints and their output are deleted."""
     if (status := job.send_commands()) and status.intact_step is not None:
         _discard_lost_checkpoints(job, step, status.intact_step, timeout)
@@ -156,7 +156,7 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
         raise UsageError("the job is running; end it with `stepmark stop` first")
     check_checkpoint_readable(view, step)
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
-    is_copy = job.local_dir and not is_original_directory(job.local_dir)
+    is_copy = run_dir and is_copied_directory(run_dir)
     record = _edit_record(job, command, timeout)
     is_resized = worker_count != view.record.get_worker_count()
     print(f"the job resumes from step {step}" + f" with --workers {worker_count}" * is_resized)

@@ -67,11 +67,7 @@ class OutcomeDecision:
         previous = record.outcome or record.launch.cleared_outcome
         if record.checkpoints and not is_launch_recorded(self._context, record):
             previous = previous or INTERRUPTED_OUTCOME
-        has_stepped = has_restored and any(
-            (report.failure or report.progress).step > record.get_committed_step()
-            for report in self._context.registry.agents.values()
-        )
-        if previous and not has_stepped:
+        if previous and not (has_restored and self._has_completed_step(record)):
             self._keep_outcome(record, replace(previous, refusal=message))
         else:
             self.end_launch(record, Outcome("failed", message))
@@ -94,13 +90,20 @@ class OutcomeDecision:
         """Return the outcome of a launch that has not been accepted."""
         if outcome.original_launch_ids is not None:
             return outcome
-        if outcome.state == "failed" and record.world_size != record.get_worker_count():
-            launch_ids = previous.get_original_launch_ids()  # No step precedes a resize's commit.
+        if outcome.state == "failed" and not (outcome.blocking or self._has_completed_step(record)):
+            launch_ids = previous.get_original_launch_ids()
             return replace(previous, refusal=outcome.message, original_launch_ids=launch_ids)
         is_at_stop_step = record.get_committed_step() == self._context.config.stop_at_step
         if outcome.state == "stopped" and previous.state == "finished" and is_at_stop_step:
             return Outcome("finished")
         return outcome
+
+    def _has_completed_step(self, record: ControlRecord) -> bool:
+        """The record may not show that yet."""
+        return any(
+            (report.failure or report.progress).step > record.get_committed_step()
+            for report in self._context.registry.agents.values()
+        )
 
     def _keep_outcome(self, record: ControlRecord, previous: Outcome) -> None:
         launch_ids = previous.get_original_launch_ids()

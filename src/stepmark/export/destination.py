@@ -76,6 +76,10 @@ class ExportWriter:
         self._add_file(name)
         self.directory.write_chunks(name, iterate_and_check, size)
 
+    def link_file(self, source: str, name: str) -> bool:
+        self._add_file(name)
+        return self.directory.link_file(source, name)
+
     def publish_file(self, name: str, data: Chunk) -> None:
         """Write the file that makes the earlier ones valid."""
         self._claim.check_exclusive()

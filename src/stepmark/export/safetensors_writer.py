@@ -49,7 +49,7 @@ def export_checkpoint(
 ) -> Manifest:
     """At every moment, a manifest in the destination names the complete files of one step.
 
-    So an overwrite first publishes its files under other names, and then copies them.
+    So an overwrite first publishes its files under other names, and then links or copies them.
     """
     ranks = reader.list_ranks(rank)
     with reader.hold_lease(), start_export(open_destination(url, overwrite), overwrite) as writer:
@@ -93,7 +93,7 @@ class _RankExporter:
     """Of each file's name, while it is staged."""
 
     def unstage_file(self, file: ExportedFile) -> None:
-        """Copy file to its final name, and update it."""
+        """Give file its final name too, and update it."""
 
         def iterate_chunks() -> Iterator[memoryview]:
             hasher = xxhash.xxh3_64()
@@ -106,7 +106,8 @@ class _RankExporter:
                 raise CorruptionError(f"{self.writer.directory.url} has damaged {file.name}")
 
         name = file.name.removesuffix(self.suffix)
-        self.writer.write_chunks(name, iterate_chunks, file.size)
+        if not self.writer.link_file(file.name, name):  # A copy needs room for a third file.
+            self.writer.write_chunks(name, iterate_chunks, file.size)
         file.name = name
 
     def copy_rank(self, rank: int) -> ExportedRank:

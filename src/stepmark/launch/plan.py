@@ -200,6 +200,7 @@ class LaunchPlan:
             self.credentials,
             self.failure_domains,
             self.nodes[0].coordinator_address,
+            has_archive=self.job.archive_destination is not None,
         )
         self.lease.set_file_restorer(LaunchFileRestorer(self.run_dir).restore_files)
 

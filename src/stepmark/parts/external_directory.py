@@ -47,6 +47,9 @@ class ExternalDirectory(Protocol):
     def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
         """Like write, for a file of any size. With size, a remote store needs a smaller buffer."""
 
+    def link_file(self, source: str, name: str) -> bool:
+        """Replace a file atomically by a hard link. Return False if the store has none."""
+
     def sync_entries(self, subdirectory: str) -> None:
         """Make each listed file durable, also one whose writer failed just after its rename."""
 
@@ -159,6 +162,16 @@ class _LocalDirectory:
             partial_path.unlink(missing_ok=True)
         sync_directory(path.parent)
 
+    def link_file(self, source: str, name: str) -> bool:
+        partial_path = self._root / (name + self._partial_suffix)
+        try:
+            partial_path.hardlink_to(self._root / source)
+        except OSError:
+            return False
+        partial_path.replace(self._root / name)
+        sync_directory(self._root)
+        return True
+
     def sync_entries(self, subdirectory: str) -> None:
         sync_directory(self._root / subdirectory)
         sync_directory(self._root)
@@ -246,6 +259,9 @@ class _RemoteDirectory:
                     raise
 
         self._replace_file(name, write_file)
+
+    def link_file(self, source: str, name: str) -> bool:
+        return False
 
     def sync_entries(self, subdirectory: str) -> None:
         """fsspec has no such call."""

@@ -47,6 +47,9 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     machine_address: Address | None = None
     """Where the machine runs a coordinator, or refers to one."""
 
+    is_copy: bool = False
+    """The directory is a copy of another, and has not been launched with --archive since."""
+
     def load_credentials(self) -> Credentials:
         secret = read_secret(Path(self.token_file), self.job_name)
         return Credentials(secret, self.job_name, self.tls, self.is_network_trusted)
@@ -69,6 +72,7 @@ def write_launch_info(
     credentials: Credentials,
     failure_domains: dict[str, str] | None = None,
     machine_address: Address | None = None,
+    has_archive: bool = False,
 ) -> None:
     pid = os.getpid()
     info = LaunchInfo(
@@ -83,6 +87,7 @@ def write_launch_info(
         run_dir.stat().st_ino,
         failure_domains or {},
         machine_address,
+        is_copy=not has_archive and is_copied_directory(run_dir),
     )
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 
@@ -121,9 +126,13 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
         ) from None
 
 
-def is_original_directory(run_dir: Path) -> bool:
-    """False for a copy, until a command has been launched in it."""
-    return read_launch_info(run_dir).directory_inode in (None, run_dir.stat().st_ino)
+def is_copied_directory(run_dir: Path) -> bool:
+    """Whether the archive that its record names is written from another directory."""
+    try:
+        info = read_launch_info(run_dir)
+    except (UsageError, OSError):
+        return False
+    return info.is_copy or info.directory_inode not in (None, run_dir.stat().st_ino)
 
 
 def is_running_on_this_host(run_dir: Path, info: LaunchInfo) -> bool:

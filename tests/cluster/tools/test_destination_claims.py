@@ -5,6 +5,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -98,9 +99,12 @@ def test_paused_export_cannot_replace_a_file_of_its_successor(tmp_path, monkeypa
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"new"}
 
 
+@pytest.mark.parametrize("has_links", [False, True])
 def test_overwrite_leaves_a_complete_export_after_each_of_its_changes(
-    finished_run_dir, tmp_path, monkeypatch
+    finished_run_dir, tmp_path, monkeypatch, has_links
 ):
+    if not has_links:
+        monkeypatch.setattr(_LocalDirectory, "link_file", lambda *_: False)
     destination, lock, images = tmp_path / "export", threading.RLock(), []
     command = ("export", destination, "--dir", finished_run_dir, "--overwrite")
     read_command_output(*command, "--step", step := find_middle_step(finished_run_dir))
@@ -108,14 +112,15 @@ def test_overwrite_leaves_a_complete_export_after_each_of_its_changes(
     def copy_after(method):
         def call_and_copy(self, name, *arguments):
             with lock:
-                method(self, name, *arguments)
+                result = method(self, name, *arguments)
                 if not name.startswith(claim.CLAIM_PREFIX):
                     images.append(shutil.copytree(destination, tmp_path / str(len(images))))
+                return result
 
         return call_and_copy
 
     with monkeypatch.context() as patch:
-        for name in ("write_chunks", "delete"):
+        for name in ("write_chunks", "link_file", "delete"):
             patch.setattr(_LocalDirectory, name, copy_after(getattr(_LocalDirectory, name)))
         read_command_output(*command)
     monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.0)
@@ -129,3 +134,20 @@ def test_overwrite_leaves_a_complete_export_after_each_of_its_changes(
                 path.unlink()
     steps = list(map(assert_expected_export, images))
     assert steps == sorted(steps) and set(steps) == {step, STEP_COUNT}
+
+
+def test_overwrite_needs_room_for_only_two_exports(finished_run_dir, tmp_path, monkeypatch):
+    def measure_bytes():
+        statuses = (path.stat() for path in tmp_path.glob("rank-*"))
+        return sum({status.st_ino: status.st_size for status in statuses}.values())
+
+    def measure_and_rename(path, target):
+        sizes.append(measure_bytes())
+        return rename_file(path, target)
+
+    command = ("export", tmp_path, "--dir", finished_run_dir, "--rank", 1, "--overwrite")
+    read_command_output(*command)
+    sizes, rename_file = [measure_bytes()], Path.replace
+    monkeypatch.setattr(Path, "replace", measure_and_rename)
+    read_command_output(*command)
+    assert max(sizes) == 2 * sizes[0]

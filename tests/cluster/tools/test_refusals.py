@@ -189,9 +189,11 @@ def test_stop_at_the_imported_step_completes_the_import(directory):
 def test_import_of_a_discarded_step_needs_from_step(directory):
     step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
     expected_tree = read_tree(directory / "archive")
-    run_command("rollback", "--dir", shutil.copytree("run", "copy"), "--step", step)
+    run_command("pin", "--dir", shutil.copytree("run", "copy"), "--step", step)
+    run_command("rollback", "--dir", "copy", "--step", step)
     assert read_tree(directory / "archive") == expected_tree
-    run_command("pin", "--dir", "run", "--step", step)  # The fixture's directory is a copy too.
+    # The fixture's directory is a copy too, until it is launched with its archive.
+    run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
     run_command("rollback", "--dir", "run", "--step", step)
     assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
     with pytest.raises(StepmarkError, match=f"rolled back to step {step}.*--from-step"):
