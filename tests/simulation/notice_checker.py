@@ -91,7 +91,11 @@ class NoticeChecker:
     def observe_fault(self, detection_timeouts: int = DETECTION_TIMEOUTS) -> None:
         """A fault may undo the transfers so far."""
         cluster = self._cluster
-        seconds = (detection_timeouts + SLACK_TIMEOUTS) * cluster.config.failure_timeout
+        remaining_count = len(
+            {h.disk.state.node_id for h in cluster.hosts} - self.list_leaving_nodes()
+        )
+        timeout_count = detection_timeouts + SLACK_TIMEOUTS + (remaining_count < MINIMUM_VOTERS)
+        seconds = timeout_count * cluster.config.failure_timeout
         now, (transfer_seconds, round_count) = cluster.loop.now, self._estimate_transfer()
         round_trip_count = SLACK_ROUND_TRIPS + ROUND_TRIPS_PER_REWRITE * round_count
         seconds += round_trip_count * self._get_leader_delay()
