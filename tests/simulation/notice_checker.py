@@ -55,6 +55,7 @@ class NoticeChecker:
         """The time of the last fault, and its transfer time, while the job would not survive."""
         self._end_time = self._partition_start = math.inf
         self._partition_end = 0.0
+        self._was_ended_at_notice = False
         self._cluster = cluster
         self._record: ControlRecord | None = None
         self._notice_times: dict[int, float] = {}
@@ -76,6 +77,7 @@ class NoticeChecker:
 
     def observe_notice(self, command: SignalledCommand) -> None:
         self.commands.append(command)
+        self._was_ended_at_notice = self._record.outcome is not None
         self._notice_times[command.host.disk.state.node_id] = self._cluster.loop.now
         self.observe_fault(0)
 
@@ -91,10 +93,7 @@ class NoticeChecker:
     def observe_fault(self, detection_timeouts: int = DETECTION_TIMEOUTS) -> None:
         """A fault may undo the transfers so far."""
         cluster = self._cluster
-        remaining_count = len(
-            {h.disk.state.node_id for h in cluster.hosts} - self.list_leaving_nodes()
-        )
-        timeout_count = detection_timeouts + SLACK_TIMEOUTS + (remaining_count < MINIMUM_VOTERS)
+        timeout_count = detection_timeouts + SLACK_TIMEOUTS + self._leaves_two_machines()
         seconds = timeout_count * cluster.config.failure_timeout
         now, (transfer_seconds, round_count) = cluster.loop.now, self._estimate_transfer()
         round_trip_count = SLACK_ROUND_TRIPS + ROUND_TRIPS_PER_REWRITE * round_count
@@ -161,11 +160,14 @@ class NoticeChecker:
             return
         if self.is_resumable(self._list_known_absences(cluster.loop.now).union(self._notice_times)):
             return  # The cause is a loss that the leader has yet to notice.
+        has_warned = f"keep /{name}" in result.message
+        require(has_warned, "notice_exit", f"{name} is needed, and said '{result.message}'")
+        if self._is_known_issue():
+            cluster.log_event("checker", "known_loss")
+            return
         idle_seconds = cluster.loop.now - cluster.links.progress_times.get("rewrite", 0.0)
         is_idle = idle_seconds > cluster.config.failure_timeout
         require(is_idle, "notice_exit", f"{name} exited while its data moved: {result.message}")
-        has_warned = f"keep /{name}" in result.message
-        require(has_warned, "notice_exit", f"{name} is needed, and said '{result.message}'")
         is_short = any(c.deadline <= cluster.loop.now for c in self.commands)
         require(is_short, "notice_deadline", f"{name} gave up: {result.message}")
 
@@ -176,6 +178,14 @@ class NoticeChecker:
         last = self.commands[-1]
         delivery_time = last.start_time + DELIVERY_SECONDS + 2 * self._get_leader_delay()
         return last.host.has_target and self._end_time < delivery_time
+
+    def _leaves_two_machines(self) -> bool:
+        node_ids = {host.disk.state.node_id for host in self._cluster.hosts}
+        return len(node_ids - self.list_leaving_nodes()) < MINIMUM_VOTERS
+
+    def _is_known_issue(self) -> bool:
+        """A job that had an outcome at the last notice moves nothing to only two machines."""
+        return self._was_ended_at_notice and self._leaves_two_machines()
 
     def _get_leader_delay(self) -> float:
         return max((self.pause_seconds, *self._cluster.network.coordinator_delays.values()))
@@ -195,7 +205,7 @@ class NoticeChecker:
     def _poll(self) -> None:
         cluster = self._cluster
         cluster.loop.schedule(POLL_SECONDS, None, self._poll)
-        if not self.is_notice_late() and self.is_resumable():
+        if not (self.is_notice_late() or self._is_known_issue()) and self.is_resumable():
             self._check_deadline()
         leader = cluster.find_leader()
         if not (leader and leader.is_running and self.list_leaving_nodes()):

@@ -55,6 +55,7 @@ class ReclaimCluster(MovingCluster):
     def __init__(self, settings: Settings, seed: int = 0) -> None:
         super().__init__(settings, seed)
         self.notices = NoticeChecker(self)
+        self.is_overloaded = False
 
     def observe_commit(self, record: ControlRecord) -> None:
         super().observe_commit(record)
@@ -72,16 +73,16 @@ class ReclaimCluster(MovingCluster):
         self.notices.observe_notice(SignalledCommand(self, host, seconds, self._handle_exit))
 
     def overload_coordinator(self, node, pause_seconds: float) -> None:
-        """It runs for one second between its pauses, until notices.pause_seconds is reset."""
+        """It runs for one second between its pauses, while is_overloaded is set."""
 
         def pause_node() -> None:
-            if self.notices.pause_seconds and node.is_alive:
+            if self.is_overloaded and node.is_alive:
                 node.pause()
                 self.loop.schedule(pause_seconds, None, node.resume)
                 self.loop.schedule(pause_seconds + 1.0, None, pause_node)
 
         self.log_event("faults", "overload", process=node.info.name, pause_seconds=pause_seconds)
-        self.notices.pause_seconds = pause_seconds
+        self.is_overloaded, self.notices.pause_seconds = True, pause_seconds
         pause_node()
 
     def lose_host(self, host: Host) -> None:
@@ -296,7 +297,7 @@ class RandomReclaim(ReclaimCluster):
     def _resume_job(self) -> None:
         """A finished job must be served after a restart. Any other must commit again."""
         self.network.coordinator_delays.clear()
-        self.notices.pause_seconds = 0.0
+        self.is_overloaded = False
         for host in self.hosts:
             host.disk.is_full = False
         self.log_event("operator", "resume")
