@@ -26,7 +26,7 @@ All but the chosen ones were judged by reading.
 
 ## Cost
 
-A command makes two more writes and a few listings, one small read for each file of an export, and one write every 2 s. After a kill, the next one waits 15 s.
+A command makes two more writes and a few listings, and one write every 2 s. After a kill, the next one waits 15 s.
 Without hard links, an overwrite of a whole state writes each file twice and reads it once. A store that forbids deletion keeps an empty file for each command.
 
 ## Limit

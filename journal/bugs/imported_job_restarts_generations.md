@@ -9,4 +9,4 @@ that continues an archive has its own log file there.
 
 **Test.** `tests/cluster/tools/test_archived_logs.py`.
 
-**Cost.** If 0.5.0 has copied the logs of an imported job, a new copy of the same lines prints them twice.
+**Cost.** None.

@@ -2,9 +2,9 @@
 
 Given that a listing shows every completed write (see journal/destination-claims.md):
 - A command writes its claim file and then lists. It holds the claim only if it sees no other.
-- The holder rewrites that file. One that stays unchanged for EXPIRY_SECONDS is revoked by the next
-  command, so no clocks are compared.
-- The holder reads its file before each write, and stops once it is revoked.
+- The holder keeps changing that file's size. One that stays unchanged for EXPIRY_SECONDS is revoked
+  by the next command, so no clocks are compared, and no permission to read is needed.
+- A holder whose renewal is overdue lists its file before each write, and stops once it is revoked.
 """
 
 import random
@@ -25,14 +25,17 @@ from stepmark.parts.external_directory import (
 CLAIM_PREFIX = ".stepmark-claim-"
 RENEWAL_SECONDS = 2.0
 EXPIRY_SECONDS = 15.0
+RELEASE_TIMEOUT_SECONDS = 15.0
+"""For a renewal in flight, which would write the file again."""
 _CLAIM_NAME = re.compile(rf"{re.escape(CLAIM_PREFIX)}[0-9a-f]{{16}}")
-_CONTENT_BYTES = 8
+_MAX_CLAIM_BYTES = 251
 
 
 class DestinationClaim:
     def __init__(self, directory: ExternalDirectory) -> None:
         self.claim_id = ""
         self._directory = directory
+        self._renewal_time = 0.0
         self._is_released = threading.Event()
         self._thread = threading.Thread(target=self._renew_periodically, daemon=True)
 
@@ -46,8 +49,8 @@ class DestinationClaim:
         while True:
             self._wait_for_other_claims()
             self.claim_id = secrets.token_hex(8)
-            self._directory.write(name := CLAIM_PREFIX + self.claim_id, bytes(_CONTENT_BYTES))
-            if self._list_claims() == [name]:
+            self._write_claim(1)
+            if [*self._list_claims()] == [name := CLAIM_PREFIX + self.claim_id]:
                 self._thread.start()
                 return self
             _revoke_claim(self._directory, name)
@@ -55,18 +58,19 @@ class DestinationClaim:
 
     def __exit__(self, *_: object) -> None:
         self._is_released.set()
-        self._thread.join(EXPIRY_SECONDS)
+        self._thread.join(RELEASE_TIMEOUT_SECONDS)
         with suppress(OSError):  # It then expires.
             directory = open_external_directory(self._directory.url, max_retries=1)
             _revoke_claim(directory, CLAIM_PREFIX + self.claim_id)
 
     def check_held(self) -> None:
-        if not self._read_claim(CLAIM_PREFIX + self.claim_id):
+        is_overdue = _read_clock() - self._renewal_time >= EXPIRY_SECONDS / 2
+        if is_overdue and CLAIM_PREFIX + self.claim_id not in self._list_claims():
             raise self._create_loss_error()
 
     def check_exclusive(self) -> None:
         """Unlike check_held, it also finds a revocation that a concurrent renewal has undone."""
-        if self._list_claims() != [CLAIM_PREFIX + self.claim_id]:
+        if [*self._list_claims()] != [CLAIM_PREFIX + self.claim_id]:
             raise self._create_loss_error()
 
     def _create_loss_error(self) -> StepmarkError:
@@ -75,33 +79,30 @@ class DestinationClaim:
             f"renew its claim for {EXPIRY_SECONDS:g} s"
         )
 
-    def _list_claims(self) -> list[str]:
+    def _list_claims(self) -> dict[str, int]:
+        """Return their sizes. A revoked one is empty or absent."""
         sizes = self._directory.list_sizes()
-        return [name for name, size in sizes.items() if size and _CLAIM_NAME.fullmatch(name)]
+        return {name: size for name, size in sizes.items() if size and _CLAIM_NAME.fullmatch(name)}
 
-    def _read_claim(self, name: str) -> bytes:
-        """Return no bytes if it is revoked."""
-        content = bytearray(_CONTENT_BYTES)
-        try:
-            return bytes(content[: self._directory.read_into(name, memoryview(content))])
-        except FileNotFoundError:
-            return b""
+    def _write_claim(self, size: int) -> None:
+        start_time = _read_clock()
+        self._directory.write(CLAIM_PREFIX + self.claim_id, bytes(size))
+        self._renewal_time = start_time
 
     def _wait_for_other_claims(self) -> None:
         """Return once they are released or revoked."""
-        contents = {name: self._read_claim(name) for name in self._list_claims()}
-        deadline = time.monotonic() + EXPIRY_SECONDS
-        for name, initial_content in contents.items():
-            while content := self._read_claim(name):
-                if content != initial_content:
-                    raise UsageError(
-                        f"another command is writing to {self._directory.url}; "
-                        "wait for it, or choose another destination"
-                    )
-                if time.monotonic() > deadline:
-                    self._expire_claim(name)
-                    break
-                time.sleep(RENEWAL_SECONDS / 10)
+        initial_sizes, deadline = self._list_claims(), time.monotonic() + EXPIRY_SECONDS
+        sizes = initial_sizes
+        while sizes and time.monotonic() < deadline:
+            time.sleep(RENEWAL_SECONDS / 5)
+            sizes = {n: size for n, size in self._list_claims().items() if n in initial_sizes}
+            if any(size != initial_sizes[name] for name, size in sizes.items()):
+                raise UsageError(
+                    f"another command is writing to {self._directory.url}; "
+                    "wait for it, or choose another destination"
+                )
+        for name in sizes:
+            self._expire_claim(name)
 
     def _expire_claim(self, name: str) -> None:
         _revoke_claim(self._directory, name)
@@ -110,11 +111,16 @@ class DestinationClaim:
                 self._directory.delete(other)
 
     def _renew_periodically(self) -> None:
+        size = 1
         while not self._is_released.wait(RENEWAL_SECONDS):
             with suppress(OSError, StepmarkError):  # The command's next write reports it.
                 self.check_held()
-                name = CLAIM_PREFIX + self.claim_id
-                self._directory.write(name, secrets.token_bytes(_CONTENT_BYTES))
+                self._write_claim(size := size % _MAX_CLAIM_BYTES + 1)
+
+
+def _read_clock() -> float:
+    """Unlike time.monotonic, it advances while the system is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def _revoke_claim(directory: ExternalDirectory, name: str) -> None:

@@ -22,6 +22,7 @@ from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 RECORD_NAME = "record"
 WRITER_NAME = "writer"
 OBJECT_DIRECTORY = "objects"
+FIRST_LOG_NAME = "logs.jsonl"
 MAX_LISTING_ATTEMPTS = 5
 VERIFY_BUFFER_BYTES = 32 << 20
 _URL_CREDENTIALS = re.compile(r"://[^/@]*:[^@]*@|://.*\?")
@@ -65,7 +66,7 @@ def choose_log_name(names: Collection[str]) -> str:
     """Return the log file of the archive's newest job. Each job that continues it has its own."""
     copy_ids = list_copy_ids(names, RECORD_NAME)
     index = copy_ids[-1].epoch - (COMMAND_COPY not in copy_ids)
-    return f"logs.{index}.jsonl" if index else "logs.jsonl"
+    return f"logs.{index}.jsonl" if index else FIRST_LOG_NAME
 
 
 def list_log_names(names: Iterable[str]) -> list[str]:

@@ -4,9 +4,9 @@ import heapq
 import os
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import suppress
-from itertools import islice
+from itertools import filterfalse, islice
 from operator import attrgetter
 
 import msgspec
@@ -70,13 +70,13 @@ class SortedLogs:
                 simultaneous.add(entry)
                 yield entry
 
-    def iterate_batches(self) -> Iterator[list[LogEntry]]:
-        entries = iter(self)
+    def iterate_batches(self, omitted: Container[LogEntry] = ()) -> Iterator[list[LogEntry]]:
+        entries = filterfalse(omitted.__contains__, self) if omitted else iter(self)
         while batch := list(islice(entries, BATCH_LENGTH)):
             yield batch
 
-    def iterate_json_lines(self) -> Iterator[bytes]:
-        return map(msgspec.json.Encoder().encode_lines, self.iterate_batches())
+    def iterate_json_lines(self, omitted: Container[LogEntry] = ()) -> Iterator[bytes]:
+        return map(msgspec.json.Encoder().encode_lines, self.iterate_batches(omitted))
 
     def is_empty(self) -> bool:
         return not any(self._runs)

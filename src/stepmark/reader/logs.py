@@ -1,5 +1,6 @@
 """Collects the logs of a job's ranks from its machines, or from an archive."""
 
+import math
 import socket
 import sys
 from collections.abc import Callable, Iterator
@@ -10,7 +11,7 @@ from functools import partial
 import msgspec
 
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.parts.archive import Archive, list_log_names
+from stepmark.parts.archive import FIRST_LOG_NAME, Archive, list_log_names
 from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.protocol.logs import MAX_FILE_BYTES, ReadLogs, read_entry_files
@@ -61,7 +62,13 @@ def collect_logs(job: Job, rank: int | None, logs: SortedLogs) -> None:
 def archive_logs(logs: SortedLogs, directory: ExternalDirectory, name: str) -> None:
     """Keep the archived entries, whose machines may be gone."""
     _collect_archived_logs(directory, name, None, logs)
-    directory.write_chunks(name, logs.iterate_json_lines, logs.size_bytes)
+    omitted = set()
+    if name != FIRST_LOG_NAME:  # Release 0.5.0 has copied the lines of every job to that file.
+        start_time = min((entry.unix_time for entry in logs), default=math.inf)
+        with closing(SortedLogs()) as first_logs:
+            _collect_archived_logs(directory, FIRST_LOG_NAME, None, first_logs)
+            omitted = {entry for entry in first_logs if entry.unix_time >= start_time}
+    directory.write_chunks(name, partial(logs.iterate_json_lines, omitted), logs.size_bytes)
 
 
 def _collect_archived_logs(

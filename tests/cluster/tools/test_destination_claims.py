@@ -151,3 +151,13 @@ def test_overwrite_needs_room_for_only_two_exports(finished_run_dir, tmp_path, m
     monkeypatch.setattr(Path, "replace", measure_and_rename)
     read_command_output(*command)
     assert max(sizes) == 2 * sizes[0]
+
+
+def test_export_needs_no_permission_to_read(finished_run_dir, tmp_path, monkeypatch):
+    def refuse_read(self, name, *_):
+        raise PermissionError(name)
+
+    monkeypatch.setattr(_LocalDirectory, "read_into", refuse_read)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.0)  # Each write checks the claim.
+    read_command_output("export", tmp_path, "--dir", finished_run_dir)
+    assert assert_expected_export(tmp_path) == STEP_COUNT

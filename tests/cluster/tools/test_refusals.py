@@ -209,3 +209,12 @@ def test_stop_during_an_import_succeeds(directory, cluster):
     cluster.wait_for_status(lambda status: "importing" in status.message)
     assert b"committed 0" in run_command("stop", "--dir", cluster.run_dir).stdout
     cluster.wait(75)
+
+
+def test_failure_of_an_imported_job_before_its_first_commit_is_archived(directory):
+    step = read_archive_record("interrupted-archive").get_committed_step()
+    (directory / f"error-{step + 3}").touch()
+    options = "--from-archive interrupted-archive --archive interrupted-archive"
+    command = f"{RUN} 1 --dir new {options} {ARGUMENTS}"
+    assert run_command(*command.split(), check=False).returncode == 1
+    assert read_command_output("status", "--archive", "interrupted-archive").startswith(b"failed")

@@ -91,3 +91,11 @@ def test_each_line_has_a_prefix_and_its_last_drawn_text():
     prefix = "1970-01-02T00:00:01.007Z rank 2 generation 3 set-up: "
     text = _format_entry(LogEntry(86401.007, "host", 2, 3, None, "a\n\n1%\r2%\r\n"))
     assert text == f"{prefix}a\n{prefix}\n{prefix}2%\n"
+
+
+def test_copy_omits_the_lines_that_release_0_5_0_has_copied(logs, tmp_path):
+    entries = [LogEntry(time, "host", 0, 1, 0, "a\n") for time in (1.0, 2.0, 3.0)]
+    (tmp_path / "logs.jsonl").write_bytes(encode_lines(entries[:2]))
+    logs.add_lines(encode_lines(entries[1:]))
+    log_reader.archive_logs(logs, open_external_directory(str(tmp_path)), "logs.1.jsonl")
+    assert (tmp_path / "logs.1.jsonl").read_bytes() == encode_lines(entries[2:])

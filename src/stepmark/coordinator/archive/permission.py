@@ -16,7 +16,7 @@ def is_outcome_archived(record: ControlRecord) -> bool:
     """Whether a last copy follows record's outcome, if the launch has an --archive."""
     if (outcome := record.outcome) is None or outcome.refusal or outcome.is_interrupted:
         return False
-    return not (outcome.state == "failed" and _has_only_imported_state(record))
+    return not (outcome.blocking and _has_only_imported_state(record))  # It refuses the import.
 
 
 def _has_only_imported_state(record: ControlRecord) -> bool:
