@@ -38,7 +38,7 @@ Those without figures were rejected by reasoning.
   machines whose notice came last: 308 MB and no commit in 25 s. Replacing an upload that has barely begun gave commits after 14 s and 19 s, in one run each. A plain `stop` takes 12 s and 138 MB.
 - **Ranks in their set-up are not simply idle.** Their tasks go on into the first steps, so during a notice within the parity they get none.
 - **Evacuating to two machines must not follow from the count alone.** Ending five serving machines one by one then lowered a finished job's parity to 1.
-  It now needs data or a majority that would be lost, and serving machines that have just left count as remaining.
+  It caused four regressions. It now needs data or a majority that would be lost, a failure timeout without a further notice, and a job that [would otherwise go on](bugs/ending_serving_machines_lowers_parity.md).
 - **An order of starts was not enough.** Older checkpoints without redundancy had taken every agent before the output's repair was due. An urgent repair now cancels a later one.
 - **The need for a checkpoint was one tick old,** which started a second one after each commit.
 

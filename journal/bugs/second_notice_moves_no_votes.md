@@ -6,7 +6,7 @@
 
 **Cause.** The [evacuation to two machines](notice_leaves_two_machines.md) began only for data that would be lost. After the first wave, both had a copy.
 
-**Fix.** It also begins if they are no majority. That waits for one failure timeout without a further notice, so that [SIGTERM to one machine after another](staggered_sigterm_leaves_three_voters.md) keeps five voters. Serving machines that have left within three failure timeouts count as remaining.
+**Fix.** It also begins if they are no majority. That waits for one failure timeout without a further notice, so that [SIGTERM to one machine after another](staggered_sigterm_leaves_three_voters.md) keeps five voters. A [served job](ending_serving_machines_lowers_parity.md) keeps its voters.
 
 **Cost.** If five machines get SIGTERM more than a failure timeout apart, the job stops with three voters.
 

@@ -8,6 +8,8 @@
 
 **Fix.** After the outcome it rises from 1 too, once no notice is pending. A higher one stays, so that serving rewrites no older job.
 
-**Cost.** Such a reboot rewrites the data twice.
+A served job also [no longer lowers it](ending_serving_machines_lowers_parity.md), so this applies to one that a notice has stopped.
+
+**Cost.** Serving such a job rewrites its data.
 
 **Tests.** `test_served_job_regains_its_parity_when_the_signalled_machines_return` in `tests/simulation/test_evacuation_scenarios.py`.

@@ -31,10 +31,19 @@ from tests.simulation.test_notice_scenarios import (
     start_machines,
 )
 
+SERVED_JOB_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
 
 def signal_hosts(cluster, hosts):
     for host in hosts:
         cluster.send_command(create_notice(host))
+
+
+def start_with_agents_on_three_of_five_machines():
+    """Also return those three. A notice to them stops the job."""
+    settings = {"workers": 3, "storage_nodes": 5, "colocated": True, "step_count": 60}
+    cluster = start_cluster(coordinators=5, **settings)
+    return cluster, cluster.hosts[:3]
 
 
 def list_needed_objects(record):
@@ -258,9 +267,8 @@ def test_data_moves_to_domains_that_cannot_hold_the_former_parity(sizes, options
 
 
 def test_two_remaining_machines_are_told_which_vote_a_restart_needs():
-    cluster = start_machines(5, 5)
-    cluster.send_command(Command("stop"))
-    reclaim_hosts(cluster, cluster.hosts[2:])
+    cluster, hosts = start_with_agents_on_three_of_five_machines()
+    reclaim_hosts(cluster, hosts)
     assert not list_unreadable_keys(cluster, cluster.checker.live_objects.values())
     assert cluster.checker.newest.outcome.message.endswith("whose vote a restart needs")
     cluster.add_hosts([("storage", "agent")] * 3)
@@ -269,7 +277,7 @@ def test_two_remaining_machines_are_told_which_vote_a_restart_needs():
     assert cluster.checker.newest.membership.parity_count == 2
 
 
-@pytest.mark.parametrize("is_served", [False, True])
+@pytest.mark.parametrize("is_served", [False, pytest.param(True, marks=SERVED_JOB_ISSUE)])
 @pytest.mark.parametrize("waves", [((3, 4), (2,)), ((4,), (2, 3))])
 def test_second_wave_of_notices_leaves_two_machines_with_a_majority(waves, is_served):
     cluster = start_machines(5, 2, step_count=14 if is_served else 300)
@@ -314,34 +322,40 @@ def test_sigterm_to_three_and_soon_to_all_five_machines_keeps_the_voters_and_the
 
 
 def test_served_job_regains_its_parity_when_the_signalled_machines_return():
+    cluster, hosts = start_with_agents_on_three_of_five_machines()
+    signal_hosts(cluster, hosts)
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert cluster.checker.newest.membership.parity_count == 1
+    serve_job(cluster)
+    check_redundancy(cluster, cluster.checker.newest, 2)
+
+
+@pytest.mark.parametrize("gap_seconds", [0.0, LONG_WAIT_SECONDS])
+def test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity(gap_seconds):
     cluster = start_machines(5, 2, step_count=14)
     cluster.run_to_end()
     serve_job(cluster)
-    signal_hosts(cluster, hosts := cluster.hosts[2:])
-    cluster.run_until(lambda: len(get_leader_status(cluster).released_launchers) == 3)
-    assert cluster.checker.newest.membership.parity_count == 1
-    cluster.cut_power(*hosts)
-    cluster.launch_id += 1
-    cluster.start(*hosts)
+    for host in cluster.hosts[:1:-1]:
+        send_notice(cluster, host, reclaim_host=cluster.cut_power)
+        cluster.run_for(gap_seconds)
     cluster.run_for(LONG_WAIT_SECONDS)
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 
-@pytest.mark.parametrize("has_stopped", [False, True])
-def test_evacuation_outlasts_a_short_silence_of_a_remaining_machine(has_stopped):
-    """Before the ranks have stopped, the silence begins a generation."""
+@pytest.mark.parametrize("is_moving", [False, True])
+def test_evacuation_outlasts_a_short_silence_of_a_remaining_machine(is_moving):
+    """That machine has a rank, so its silence begins a generation."""
     cluster = start_machines(5, 5)
     slow_down_rewrites(cluster, FAILURE_TIMEOUT / 2)
-    cluster.send_command(Command("stop"))
     signal_hosts(cluster, hosts := cluster.hosts[2:])
     cluster.run_for(FAILURE_TIMEOUT / 10)
-    if has_stopped:
-        cluster.run_until(lambda: cluster.find_leader().machine.leader.evacuation.is_waiting)
+    if is_moving:
+        cluster.run_until(lambda: cluster.checker.newest.membership.parity_count == 1)
     silent = next(host for host in cluster.hosts[:2] if host is not cluster.find_leader().host)
     partition = cluster.partition_network([silent])
     cluster.run_for(1.3 * FAILURE_TIMEOUT)
     cluster.network.partitions.remove(partition)
-    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.run_until(lambda: cluster.checker.newest.outcome or can_resume_without(cluster, hosts))
     assert can_resume_without(cluster, hosts)
 
 

@@ -21,7 +21,7 @@ from stepmark.protocol.control import JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Drain, Location, has_majority, has_quorum
-from stepmark.quorum.tolerance import RETAINED_PARITY_COUNT, get_tolerance
+from stepmark.quorum.tolerance import RETAINED_PARITY_COUNT, Tolerance, get_tolerance
 
 MAX_RECORDED_DRAINS = 1000
 MIN_EVACUATION_DOMAINS = 2
@@ -64,8 +64,6 @@ class Drains:
         self._registry = context.registry
         self._first_attempt = 0
         """From this attempt on, no placement has a node of the plan."""
-        self._released_nodes: Set[int] = frozenset()
-        """They have left a served job without an evacuation, and may still look live."""
         self._receivers: dict[int, Location] = {}
         """The storage nodes that stay. One that has been live during the notice may be silent."""
         self._recently_absent: Set[int] | None = None
@@ -180,6 +178,8 @@ class Drains:
         evacuation = (
             self._choose_evacuation(record, chosen + forced_requests) if signalled else None
         )
+        if evacuation == "reduced" and (is_stopping or record.outcome):
+            evacuation = None  # SIGTERM then ends the commands one by one, and their disks stay.
         may_go_on = not (is_ending or (evacuation and self._lacks_storage(record, chosen)))
         if may_go_on and self._may_proceed(record, chosen):
             for drain in drains:
@@ -199,7 +199,6 @@ class Drains:
         if self._may_leave_served_job(record, signalled):
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
             if not recent:
-                self._released_nodes = signalled
                 return plan._replace(signalled_nodes=signalled)
         elif (
             may_go_on and evacuation == "full" and self._may_proceed_without_spares(record, chosen)
@@ -285,7 +284,6 @@ class Drains:
         """
         launchers, parity_count = {d.launcher for d in drains}, record.membership.parity_count
         nodes, signalled = self._registry.storage, self._find_live_nodes(drains)
-        expected = {info.name for _, info in self._registry.list_expected_nodes()}
         machines = {machine for machine, _ in launchers}
         self._receivers = {
             node: location
@@ -305,14 +303,11 @@ class Drains:
         }
         if len(set(domains.values())) < MIN_EVACUATION_DOMAINS:
             return None
-        if len(domains) > min(parity_count, RETAINED_PARITY_COUNT):
+        lowest = Tolerance(*(min(RETAINED_PARITY_COUNT, count) for count in get_tolerance(record)))
+        if lowest.count_fragments(domains.values()) > lowest.parity_count:
             return "full"
         remaining = set(self._receivers)
-        if record.outcome:  # Serving machines that are ended one by one keep their disks.
-            names = record.membership.node_names
-            remaining.update(n for n in names.keys() - nodes.keys() if names[n] in expected)
-            remaining |= self._released_nodes & nodes.keys()
-        if len((nodes.keys() & signalled.keys()) - remaining) > parity_count or any(
+        if len(nodes.keys() & signalled.keys()) > parity_count or any(
             len(remaining.intersection(stored.holders)) < stored.data_count
             for stored in record.iterate_objects()
         ):

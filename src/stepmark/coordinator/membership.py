@@ -226,6 +226,8 @@ def _fit_parity(record: ControlRecord, eligible: LiveNodes) -> ControlRecord:
     """Data that stays on the signalled nodes may be lost, so it moves with any lower parity."""
     domains = [report.info.failure_domain for report in eligible.values() if not report.is_witness]
     parity_count = fit_parity_count(record, domains)
+    if record.outcome:  # A silent node must not cost an ended job its second parity fragment.
+        parity_count = max(parity_count, min(RETAINED_PARITY_COUNT, record.membership.parity_count))
     if parity_count == record.membership.parity_count or len(set(domains)) < MIN_EVACUATION_DOMAINS:
         return record
     return record.replace_membership(parity_count=parity_count)
