@@ -1,4 +1,4 @@
-Status: open, as a limit. An attribute is part of `state`, and the patterns of names are not extended.
+Status: limit, for modules, for lists and for short strings. An attribute is part of `state`.
 
 # A refreshed access token was archived in plain text
 
@@ -11,11 +11,14 @@ omitted.
 its [small dicts, namespaces and dataclasses](token_records_prevent_resume.md), is left out unless the state has it anyway. It is reported like a variable outside the state, so a
 wrong guess is refused by name and never lost silently.
 
-**Left.** A secret under another name, in a list, or beyond 64 fields or 1,024 values, is still saved. No fix exists for the name:
-`self.ticket = fetch()` is a secret in one job and a position in another. Storing it leaks the first, and omitting it
-refuses the second, as it would every job that keeps a phase's name or a `page_token` in an attribute.
+**Second fix.** If the job's own `state_dict` method omits a changed string attribute of 16 or more characters, it is named whatever its name.
+Its author has chosen what to save, and can return it or list it. Naming every changed string would refuse each job that keeps a phase's name, and a module's
+`state_dict` is inherited, so it shows no such choice.
+
+**Left.** Under an ordinary name, a secret is still saved if it is in a module, in a container, or shorter than 16 characters. `self.ticket = fetch()` is a
+secret in one job and a position in another.
 
 **Test.** `test_credential_that_state_dict_omits_is_named_and_not_stored` in
-`tests/unit/state/test_unsaved_values.py`. The script holds. An expected failure there shows the rest.
+`tests/unit/state/test_unsaved_values.py`. The script holds.
 
 **Cost.** A job with such an attribute must list it before it can resume.

@@ -1,5 +1,3 @@
-Status: limit, for the strides.
-
 # A broadcast string array was restored in Fortran order
 
 **Found by** a second reader of the changes, a model. After a resume, `ravel("K")` of a broadcast `StringDType` array had
@@ -10,9 +8,9 @@ stride is 0, became the innermost.
 
 **Fix.** `split_strings` stores the order in which NumPy iterates over the axes.
 
-**Limit.** The restored array is dense, as in 0.3.0. Its `strides` differ, and so can those of `copy("K")`, which sorts by stride.
+**Second fix.** The restored array was still dense, with other `strides`. A snapshot now also stores the broadcast axes of a read-only array.
 
 **Test.** `test_broadcast_strings_keep_their_iteration_order` in `tests/unit/state/test_exact_values.py`.
-`test_broadcast_strings_keep_their_strides` there is expected to fail.
+`test_broadcast_strings_keep_their_strides` there shows the second fix.
 
 **Cost.** A temporary allocation of one byte for each string.

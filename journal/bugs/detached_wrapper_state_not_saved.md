@@ -8,7 +8,8 @@ a step gives the inner optimizer new containers, nothing saves the contents of t
 **Attempt.** Saving the containers' identity restores the separation, but not the contents. Saving both fields as attributes was not tried.
 
 **Fix.** An optimizer with its own `state_dict` is named as `PATH<containers>` once it alone has a `state` or group that it shared
-at `worker.steps`. An alias in `process_local` is still not saved, as the job has declared.
+at `worker.steps`. So is an object whose attribute in `process_local` still holds a container that a step has replaced, because a restore would put that
+back into use (`test_unsaved_alias_of_earlier_groups_is_kept_or_named`).
 
 **Test.** `test_optimizer_subclass_is_named_if_its_inner_optimizer_has_dropped_their_state` in `tests/unit/state/test_optimizer_wrappers.py`.
 

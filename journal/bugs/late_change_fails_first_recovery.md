@@ -1,4 +1,4 @@
-Status: open for a value that no step reads within the trial's 30 steps.
+Status: open for an object that a condition binds, and that no step reads within the trial's 30 steps.
 
 # A late change fails the first real recovery
 
@@ -18,3 +18,7 @@ goes causes one trial. Without any kill, all three programs now fail in that tri
 `test_late_local_fails_a_further_trial_...` in `tests/cluster/acceptance/test_lost_variables.py`.
 
 **Cost.** One more trial for each phase that binds a new local, such as the first validation.
+
+**Second fix.** The bytecode shows which locals a later step may read. A number among them is restored, and a local that only later steps can read is named
+at its first snapshot. [Unverified variables](../unverified-variables.md) says why the others are not. `tests/unit/state/test_step_locals.py` tests both, and
+`test_array_that_a_later_step_reads_is_kept_or_named` in `test_known_issues.py` is expected to fail.

@@ -12,10 +12,10 @@ resume sets them at its first request for a batch. Reporting them instead would 
 step.
 
 A changed entry of `os.environ` may be a secret, so it is named and not saved. Libraries change others on import, so
-it counts only if the job's code has its name.
+it counts only if the job's code has its name or, since the second fix, has written it. A wrapper of `os.putenv` records the writer.
 
-**Left.** Environment variables whose names the job's code lacks, `jax.config` and other globals. `test_global_of_a_library_is_not_lost` and
-`test_environment_variable_with_a_computed_name_is_not_lost` in `test_known_issues.py` are expected to fail.
+**Left.** `jax.config` and other globals. A prototype that compared the scalars of all library modules named 96 of 240 programs, and took
+38 ms for each snapshot. `test_global_of_a_library_is_not_lost` in `test_known_issues.py` is expected to fail.
 
 **Test.** The two `test_change_of_a_..._setting_is_restored` tests and `test_environment_variable_...` in `tests/unit/state/test_hidden_progress.py`.
 The program `torch_default_dtype_set_once_late` needs no correction now. The script holds.

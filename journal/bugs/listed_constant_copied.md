@@ -1,4 +1,4 @@
-Status: limit, for objects other than instances in a collection. The job has listed the constant.
+Status: limit, for an object that a step writes to, or that lies beyond the constant's first 200,000 items. The job has listed the constant.
 
 # References from the state to a listed constant became copies
 
@@ -15,11 +15,11 @@ Matching a whole constant by its digest would be sound, but hashes it at each sn
 **Fix.** The resume is refused as `cities<identity>` if an instance of the constant that compares by identity is a key in
 `state`, or an item of a sequence or set. The first snapshot with one prints the name.
 
-**Left.** `state` still gets copies without a report for a listed constant's lists, dicts and arrays, for an instance that
-is the value of a key, a field or the variable itself, and for a class that the sample of the constant misses. Naming
-`state["current"] = tasks[name]` would refuse ordinary jobs. A copy differs only if the job tests its identity or writes to it.
+**Second fix.** Naming every shared object would refuse `state["current"] = tasks[name]`. Instead a snapshot stores the object's position in the variable
+beside its contents. A restore takes the new process's object at that position if it is equal, and otherwise a copy, as before. It never writes to the constant, which
+was the fault of the first attempt. The index takes 16 bytes for each of at most 200,000 objects.
 
-**Test.** `tests/unit/state/test_shared_instances.py`, and `test_known_issues.py` for the rest. The script's job is refused
+**Test.** `tests/unit/state/test_shared_instances.py`, and `test_list_of_a_listed_constant_keeps_its_identity` in `test_known_issues.py`. The script's job is refused
 by name, which its harness accepts once it looks for `no checkpoint holds the value of`.
 
 **Cost.** A job that only collects such instances needs one more name in `process_local`. A start took 0.3 s and 15 MiB for a

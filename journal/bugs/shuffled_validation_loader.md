@@ -12,7 +12,8 @@
   generators' states instead, which names the loader only after its first pass, possibly hours later.
 - **A first version** read only PyTorch generators named `generator`, and no collator. A job with
   `DataCollatorForLanguageModeling(seed=1)` then finished with other masks and exit code 0.
-- **Left.** A loader that a step creates and keeps, and a generator that is no direct attribute of those objects, are covered by the
-  listed variable and not named.
+- **Second fix.** Each snapshot searches the listed variables for loaders that a step has created, and all listed loaders for nested
+  generators, among 5,000 objects each. An unsaved generator is named if it is new or has drawn, so one that only built the dataset needs no declaration.
+  The two tests of loaders in `test_known_issues.py` and `test_nested_generator_is_named_...` in `test_unverified_variables.py` show it.
 - **Test.** `test_shuffled_loader_is_named_before_its_first_pass` in `tests/unit/state/test_validation_loaders.py`.
 - **Cost.** A job that positions the loader itself, or whose results ignore the order, must list the name.
