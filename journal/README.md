@@ -90,6 +90,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [saved-variables.md](saved-variables.md) | Restoring by origin, and saving the loop's variables |
 | [checked-variables.md](checked-variables.md) | Saving, checking or ignoring the variables outside the state |
 | [attributes.md](attributes.md) | Attributes that a `state_dict` omits, and changed arguments |
+| [unverified-variables.md](unverified-variables.md) | Naming what the variable check cannot read, without refusing ordinary programs; the limits that remain |
 | [never-guess-state.md](never-guess-state.md) | Each limit and fallback in `state/` |
 | [small-objects.md](small-objects.md) | Packing containers of small objects |
 | [object-keys.md](object-keys.md) | Keys that are objects, after a change of the code |

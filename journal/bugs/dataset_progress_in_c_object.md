@@ -1,4 +1,4 @@
-Status: limit. Python cannot read a C library's memory.
+Status: limit, for the globals of a C library. Python cannot read them.
 
 # A resume loses progress that a dataset keeps in a C object
 
@@ -10,7 +10,11 @@ checkpoint's. It cannot read the memory of a C library, so it misses progress th
 **Attempt.** With the seeks removed from `LoaderResume`, the test below passes, and 21 tests of seeks fail. Every recovery of
 every job then reads all of its earlier batches again, so a long job could stop making progress. It was undone.
 
-**Why it is open.** The repeated read cannot be limited to the affected datasets. In the test, the progress is a global of the C
+**Fix, for objects.** A variable of the loader that reaches an [object without visible data](../unverified-variables.md) now prevents the seek, as an unreadable
+iterator does, so the resume reads all earlier batches again. Listing it in `TorchLoader`'s `process_local` permits the seek.
+`test_resume_keeps_progress_that_a_dataset_has_in_an_extension_object` shows it.
+
+**Why the rest is open.** The repeated read cannot be limited to the datasets that use a C library's globals. In the test, the progress is a global of the C
 library, and no Python object differs from those of a dataset whose C decoder has no state.
 
 **Test.** `test_resume_keeps_progress_that_a_dataset_has_in_a_c_library` in

@@ -1,5 +1,3 @@
-Status: open
-
 # A finished phase's restore leaves marks in DDP's reducer, so no later resume works
 
 **Found by** the library tester, a model.
@@ -13,7 +11,8 @@ which is undefined, but still allreduced by DDP reducer`.
 **Cause.** `state/torch/ddp.py`, `replay_usage` marks the first head as used when the skipped phase is restored. The second phase's restore replaces
 `used_indexes` and the gradients, but cannot clear the reducer's map.
 
-**Elsewhere.** Every restore that only adds to hidden state now runs once for each phase. If the gradient is a tensor of zeros, the effect may be
-silent.
+**Fix.** A restore first calls the reducer's `_reset_state`, which clears the marks.
 
-**Test.** `tests/known_bugs/library/earlier_phase_marks_ddp_parameters.py`, an expected failure. No fix has been tried.
+**Cost.** One more private method of PyTorch is used.
+
+**Test.** `tests/cluster/pytorch/test_shared_phases.py`.

@@ -1,5 +1,3 @@
-Status: open
-
 # A variable in an earlier phase's `process_local` refuses every later resume
 
 **Found by** the library tester, a model.
@@ -13,6 +11,9 @@ advises the declaration that the job already has. It needs an operator and a cod
 **Cause.** `state/variables/check.py`, `VariableCheck.list_changed_keys` counts each variable without a baseline as set between the loops, and a
 declared one has none. `Phases.begin_phase` stores its digest, and compares it only in a resume.
 
-**Elsewhere.** `save_variables=False` in an earlier phase only; the trial restore.
+**Fix.** The id of a listed variable is recorded at the phase's end, and only a rebinding counts. A saved digest is compared with the variable's value even if
+only the first process saw a change.
 
-**Test.** `tests/known_bugs/library/earlier_process_local_refuses_resume.py`, an expected failure. No fix has been tried.
+**Cost.** A change in place of such a variable between the loops is not compared.
+
+**Test.** `test_variable_of_an_earlier_process_local_...` in `tests/unit/state/test_phase_variables.py`.

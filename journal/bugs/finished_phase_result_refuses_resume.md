@@ -1,5 +1,3 @@
-Status: open
-
 # A finished phase's state, returned by its function, refuses every later resume
 
 **Found by** the library tester, a model.
@@ -14,6 +12,9 @@ code change.
 state. That digest covers what a restore does not reproduce: the identity of AdamW's `betas` tuple and, by reading, DDP's internals and a view's whole
 storage.
 
-**Elsewhere.** Observed too for `center = state["center"]`, if a step stored a row or a column of a tensor or an array there.
+**Fix.** The objects of finished states count by the digest of the replay check, which a restore reproduces. A saved digest may also have the form of release 0.5.0,
+so stored jobs that could resume still do.
 
-**Test.** `tests/known_bugs/library/finished_phase_result_refuses_resume.py`, an expected failure. No fix has been tried.
+**Cost.** A variable that the code between two loops sets is hashed once more. The attributes of a finished phase's module are not compared.
+
+**Test.** `test_state_of_a_finished_phase_counts_by_its_saved_contents` in `tests/unit/state/test_phase_variables.py`.

@@ -1,5 +1,3 @@
-Status: open
-
 # A DDP communication hook that is registered between phases fails the replay check
 
 **Found by** the library tester, a model.
@@ -13,6 +11,8 @@ state key 'model/module.0.weight'`.
 **Cause.** `state/torch/ddp.py`, `prepare_wrapper` fixes a hook's buckets only when it first sees the wrapper, which had no hook then. The first run
 has buckets that phase 0 regrouped. The resume skips those steps and has the initial ones, to which the saved hook state does not belong.
 
-**Elsewhere.** `_unify_division` and `_track_usage` also run only once.
+**Fix.** The start of each loop fixes the buckets of a wrapper that has a new hook.
 
-**Test.** `tests/known_bugs/library/later_phase_hook_gets_other_buckets.py`, an expected failure. No fix has been tried.
+**Cost.** A checkpoint that 0.5.0 stored after such a hook still has other buckets: roll back to the earlier phase.
+
+**Test.** `tests/cluster/pytorch/test_shared_phases.py`.

@@ -1,5 +1,3 @@
-Status: open
-
 # A jitted step that each phase defines refuses the resume
 
 **Found by** the library tester, a model.
@@ -13,6 +11,8 @@ the second.
 freed when the phase ends. `list_changed_keys` runs later, and takes a new object at such an address (here a `PjitInfo`) for an exempt one. So the
 recreated variable counts as changed in one process only, and `Phases.begin_phase` finds two different sets of names.
 
-**Elsewhere.** Any variable that is recreated with an equal value between loops, such as a loss module or a dataset. `_exempt_indexes` also holds ids.
+**Fix.** The ids are dropped at the phase's end, and a variable that reached an iterator counts only if it is rebound. `_exempt_indexes` is read only for objects that are alive.
 
-**Test.** `tests/known_bugs/library/recreated_variable_refuses_resume.py`, an expected failure that passes if the allocator chooses other addresses. No fix has been tried.
+**Cost.** None.
+
+**Test.** `test_object_at_the_address_of_a_freed_iterator_...` in `tests/unit/state/test_phase_variables.py`.

@@ -1,5 +1,3 @@
-Status: open
-
 # Phases that share a packed Loader cannot resume from the third phase on
 
 **Found by** the library tester, a model.
@@ -13,6 +11,8 @@ worker.steps(state, loader, last_phase=...)`. A worker dies in the third.
 **Cause.** `data/loader.py`, `Loader.get_step_count` returns the step count of the previous phase's closed `_reader`, which `open` keeps.
 `Phases.begin_phase` (`worker/phases.py`) stores that. A resume never starts the skipped phases' loader, so it gets `UNKNOWN_STEP_COUNT`.
 
-**Elsewhere.** `Loader.get_cursor` also uses the stale reader. So does the count after an allowed change of input that lengthened the earlier phase.
+**Fix.** `open` drops the previous phase's reader.
 
-**Test.** `tests/known_bugs/library/shared_packed_loader_cannot_resume.py`, an expected failure. No fix has been tried.
+**Cost.** A checkpoint that 0.5.0 stored in the third phase still has the wrong count: roll back to the second.
+
+**Test.** `tests/cluster/pytorch/test_shared_phases.py`.

@@ -1,18 +1,11 @@
-Status: open
-
 # A `reshard` result such as `whole[rank::world_size]` is not filled in place
 
-**Found by** the library tester, a model.
+**Found by** the tester of the library, a model.
 
-**Trigger.** Steps update a two-dimensional NumPy table in place, through a variable. Its function returns the rank's rows round-robin, with the
-initial array's shape and dtype. The job is resized from 2 to 3 workers.
+**Symptom.** The resize was refused with `no checkpoint holds the value of table`, and with advice that would have given a wrong result.
 
-**Symptom.** `cannot resume from step 6: no checkpoint holds the value of table`. The advice is `process_local=["table"]`, which by reading would let
-the steps update a table of zeros outside `state`. The real remedy, `.copy()`, is not named.
+**Cause.** The result went through a restore, which replaces an array whose strides differ from the saved ones. A `deque` lost its `maxlen` likewise.
 
-**Cause.** `state/resharding/rank_values.py`, `assign_value` captures the result with its strides. `_is_compatible` (`state/snapshot/regions.py`) then
-rejects the initial array, and the builder allocates a new one. `_match_initial_objects` compares only shape and dtype.
+**Fix.** The elements are copied into the initial array in its own layout, and an initial `deque` keeps its `maxlen`. It has no cost.
 
-**Elsewhere.** Observed too for a Fortran-order initial array, and for a `deque` result without the initial `maxlen`.
-
-**Test.** `tests/known_bugs/library/strided_reshard_result_not_filled.py`, an expected failure. No fix has been tried.
+**Test.** `test_result_with_another_layout_fills_the_initial_objects` in `tests/unit/state/resharding/test_plain_values.py`.

@@ -167,7 +167,8 @@ class Loader:
     def open(self, context: InputContext) -> None:
         if self._skip_steps and not self._batch_size.is_global:
             self._check_skip_world_size(context.world_size)
-        self._schedule = self._create_schedule(context)
+        self.close()
+        self._schedule, self._reader = self._create_schedule(context), None  # A phase may reuse it.
 
     def get_fingerprint(self) -> dict[str, str]:
         return self._describe_settings(self._get_schedule())

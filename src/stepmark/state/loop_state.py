@@ -62,14 +62,16 @@ from stepmark.state.variables.constant_links import ConstantLinks, find_linked_o
 from stepmark.state.variables.declarations import (
     CONTAINERS_SUFFIX,
     HOOKS_SUFFIX,
+    LOOPS_NAME,
     Declarations,
     format_declaration,
 )
 from stepmark.state.variables.name_orders import check_name_orders, find_name_orders
+from stepmark.state.variables.phase_variables import FinishedObjects, PhaseVariables
 from stepmark.state.variables.positions import check_positions, find_variable_origins
 from stepmark.state.variables.shared_memory import list_separated_names
 from stepmark.state.variables.state_objects import StateObjects
-from stepmark.state.variables.step_locals import decode_numbers, read_step_locals
+from stepmark.state.variables.step_locals import decode_numbers, locate_loop, read_step_locals
 
 BatchT = TypeVar("BatchT")
 NO_DECLARATIONS = Declarations()
@@ -123,10 +125,16 @@ class LoopState:
         self.needs_trial = False
         self.program = program
         self._omitted_names: set[str] = set()
+        self._finished_objects = FinishedObjects()
         self._state = state
         is_job_module = functools.cache(is_job_module)
         job = JobContext(is_job_module, declarations, list_verified_objects, rules_version)
         self._origins = origins = Origins(state, program, job)
+        if "torch" in sys.modules:
+            from stepmark.state.torch.ddp import fix_buckets
+
+            for member in (m for o in origins.target.graph.owners for m in o.members.values()):
+                fix_buckets(member)
         self.code_finder = NamedCodeFinder(origins.target.graph)
         self.named_code: list[str] = []
         self._job = job
@@ -144,6 +152,7 @@ class LoopState:
         self._saved_settings: Settings = {}
         self._training_state: TrainingState | None = None
         self._saved_digests: dict[str, int | None] | None = None
+        self._saved_location = ""
         self._saved_callables: dict[str, str] = {}
         self._placeholders: dict[str, Any] = {}
         self._list_verified_objects = list_verified_objects
@@ -213,6 +222,7 @@ class LoopState:
         self._started_loaders = structure.started_loaders
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
+            self._saved_location = structure.loop_location
             self._training_state = None if self._consent.accepts_setup else TrainingState(graph)
         self.lost_names += [
             n for n in structure.changed_names if not self.declarations.covers_name(n)
@@ -279,6 +289,7 @@ class LoopState:
         step_locals = read_step_locals(self._check.scopes, new_locals, self.declarations)
         structure.step_numbers = step_locals.numbers
         if self._job.rules_version >= 5:
+            structure.loop_location = locate_loop(self._check.scopes) if self._has_own_loop else ""
             self._check.report_names(step_locals.carried_names)
             self._check.report_names(self._list_unverified_names(graph))
         structure.constant_links = self._links.find_links(
@@ -322,6 +333,7 @@ class LoopState:
 
     def capture_final_state(self, cursor: object, thread_count: int) -> NDArray[np.uint8]:
         """Return the snapshot of a phase that has ended, which a resume restores without a step."""
+        self._has_own_loop = False  # A resume passes through every loop of this phase.
         capture = self.capture_snapshot(cursor)
         if changes := capture.structure.callables:
             raise UsageError(
@@ -330,7 +342,8 @@ class LoopState:
             )
         snapshot = np.empty(capture.size_bytes, np.uint8)
         capture.write_into(snapshot.data, thread_count)
-        self._final_graph = self._read_state().graph
+        self._finished_objects.add_state(self._read_state().graph)
+        self._check.record_final_ids()
         return snapshot
 
     def invalidate_step_locals(self, earlier_names: Iterable[str]) -> list[str]:
@@ -340,9 +353,14 @@ class LoopState:
             self._check.scopes.bind_local(name, EndedLocal(name, ""))
         return names
 
-    def digest_variables_since(self, previous: "LoopState") -> dict[str, int | None]:
+    def digest_variables_since(self, previous: "LoopState") -> PhaseVariables:
         """Digest those that the code since the previous phase has set. Call it before a restore."""
-        return self._check.select_digests(previous._check.list_changed_keys(previous._final_graph))
+        self._finished_objects = finished = previous._finished_objects
+        variables = self._check.read_phase_variables(
+            previous._check, finished, self._origins.target.graph
+        )
+        finished.release_graph()
+        return variables
 
     def compute_digests(
         self, thread_count: int, excluded_paths: Collection[str], version: int = DIGEST_VERSION
@@ -438,6 +456,12 @@ class LoopState:
         if self._training_state:
             self._training_state.restore_values()
             self._training_state = None
+        self._has_own_loop = iterator is not None
+        location = self._saved_location and locate_loop(self._check.scopes)
+        if location not in ("", self._saved_location) and not self.declarations.covers_name(
+            LOOPS_NAME
+        ):
+            self.lost_names.append(LOOPS_NAME)
         excluded = [self._state, *self._list_verified_objects()]
         if declared := self._list_declared():
             self._loaders = find_loaders(declared, excluded)

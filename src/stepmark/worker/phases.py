@@ -109,17 +109,18 @@ class Phases:
     ) -> None:
         """Call it before the restore."""
         ended_state, self._ended_state = self._ended_state, None
-        variables = state.digest_variables_since(ended_state) if ended_state else {}
+        variables = state.digest_variables_since(ended_state) if ended_state else None
+        digests = variables.digests if variables else {}
         saved = self.saved
         self._current = PhaseRecord(
-            self.get_first_step(), dict(input_fingerprint), step_count, state.program, variables
+            self.get_first_step(), dict(input_fingerprint), step_count, state.program, digests
         )
         self._current.packed_epochs = packed_epochs
         if saved and self.is_skipped:
             self._check_length("step count", saved.step_count, step_count)
             self._check_length("epochs", saved.packed_epochs or packed_epochs, packed_epochs)
-        if saved and saved.program == state.program:
-            state.lost_names += {name for name, _ in saved.variables.items() ^ variables.items()}
+        if variables and saved and saved.program == state.program:
+            state.lost_names += variables.list_differing_names(saved.variables)
 
     def _check_length(self, name: str, saved: object, current: object) -> None:
         if saved != current:

@@ -116,3 +116,19 @@ def test_process_local_must_be_a_collection_of_names(cluster, write_job, argumen
     log = cluster.run(write_job(source), exit_code=1, **OPTIONS).read_log()
     assert "UsageError: process_local must be" in log
     assert not find_committed_record(cluster.run_dir).checkpoints
+
+
+LIBRARY_GLOBAL_JOB = """
+import calendar
+
+def train(worker):
+    for step in worker.steps({}, range(int(worker.args[0]))):
+        calendar.setfirstweekday(calendar.firstweekday() + 1)
+        worker.emit(b"%d" % calendar.firstweekday())
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step follows the last checkpoint")
+def test_extension_verifies_the_final_checkpoint(cluster, write_job):
+    cluster.run(target := write_job(LIBRARY_GLOBAL_JOB), 2, **OPTIONS)
+    assert cluster.run(target, 4, allow_change="args", **OPTIONS).read_output() == b"1234"

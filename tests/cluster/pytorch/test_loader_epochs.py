@@ -2,11 +2,13 @@
 
 import ctypes
 import random
+import zlib
 from collections import defaultdict
 from contextlib import closing, suppress
 from copy import deepcopy
 
 import pytest
+from isal import isal_zlib
 
 torch = pytest.importorskip("torch")
 pytest.importorskip("torchdata")
@@ -311,6 +313,27 @@ def test_pass_before_the_first_batch_may_create_the_generator_of_the_sampler():
         source.fetch_batch()
         start = 1, deepcopy(source.get_cursor()), get_global_states()
     run_job(StatefulDataLoader(RECORDS, 2, sampler=LazyGeneratorSampler(RECORDS)), start)
+
+
+def test_resume_keeps_progress_that_a_dataset_has_in_an_extension_object():
+    stream = zlib.compress(bytes(range(256)), 0)
+
+    class Dataset:
+        def __init__(self):
+            self.decompressor = isal_zlib.decompressobj()
+
+        def __len__(self):
+            return 40
+
+        def __getitem__(self, index):
+            try:
+                return len(self.decompressor.decompress(stream[index : index + 1])) * (index == 39)
+            except isal_zlib.error:
+                return 0
+
+    expected, _ = run_job(StatefulDataLoader(Dataset()))
+    _, start = run_job(StatefulDataLoader(Dataset()), end_step=30)
+    assert run_job(StatefulDataLoader(Dataset()), start)[0] == expected[30:]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="dataset_progress_in_c_object")

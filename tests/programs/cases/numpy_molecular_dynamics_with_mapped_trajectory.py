@@ -1,6 +1,6 @@
 """Velocity Verlet on a structured array writes its frames to a memory-mapped .npy file."""
 
-# changed_names = ["forces"]
+# changed_names = ["forces", "trajectory<writes>"]
 
 import os
 

@@ -2,6 +2,7 @@
 
 import calendar
 import ctypes
+import io
 import os
 import shutil
 import sys
@@ -22,6 +23,11 @@ from tests.unit.state.helpers import (
 )
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+class Member:
+    def __init__(self, index):
+        self.index = index
 
 
 def check_exact_or_refused(job, *arguments):
@@ -204,3 +210,53 @@ def test_array_that_a_later_step_reads_is_kept_or_named():
         return state
 
     check_exact_or_refused(run_job)
+
+
+@known_issue
+def test_count_of_a_progress_bar_is_not_lost():
+    tqdm = pytest.importorskip("tqdm").tqdm
+
+    def run_job(worker):
+        bar = tqdm(file=io.StringIO())
+        for _ in worker.steps({}):
+            bar.update()
+        return bar.n
+
+    check_exact_or_refused(run_job)
+
+
+@known_issue
+def test_repeated_step_appends_once_to_a_file(tmp_path):
+    def run_job(worker):
+        for step in worker.steps({}):
+            with open(tmp_path / "steps", "a") as file:
+                file.write(str(step))
+
+    (first := LocalWorker(1, [-1])).run_job(run_job)
+    for _ in range(2):
+        (second := LocalWorker(2)).snapshot = first.snapshot
+        second.run_job(run_job)
+    assert (tmp_path / "steps").read_text() == "01"
+
+
+@known_issue
+def test_set_of_objects_that_hash_by_identity_keeps_its_order():
+    def run_job(worker):
+        for _ in worker.steps(state := {}):
+            members = state.setdefault("members", {Member(index) for index in range(1000)})
+            order = state.setdefault("order", [member.index for member in members])
+        return [member.index for member in state["members"]] == order
+
+    assert LocalWorker(2, [1]).run_job(run_job)
+
+
+@known_issue
+def test_secret_that_state_dict_returns_is_not_stored():
+    class Client:
+        def state_dict(self):
+            return {"access_token": "a returned secret"}
+
+        def load_state_dict(self, _state):
+            pass
+
+    assert b"a returned secret" not in bytes(take_snapshot({"client": Client()}))

@@ -111,3 +111,35 @@ def test_text_and_listed_numbers_are_not_stored():
 
     (worker := LocalWorker(2, [9])).run_job(train)
     assert b"a secret" not in bytes(worker.snapshot) and b"pin-code" not in bytes(worker.snapshot)
+
+
+def run_two_loops(worker, is_guarded, names=()):
+    state = {"is_warm": False, "rates": []}
+    batches = worker.steps(state, process_local=names)
+    if not (is_guarded and state["is_warm"]):
+        for step in batches:
+            state["rates"].append(0.1)
+            if step >= 1:
+                state["is_warm"] = True
+                break
+    for _ in batches:
+        state["rates"].append(1.0)
+    return state["rates"]
+
+
+def test_resume_into_an_earlier_loop_over_the_same_batches_is_refused():
+    check_job(run_two_loops, True)
+    assert list_lost_names(run_two_loops, False) == ["<current loop>"]
+    assert LocalWorker(4, [3]).run_job(run_two_loops, False, ["<current loop>"])[3] == 0.1
+
+
+def test_first_batch_may_come_from_a_call_of_next():
+    def train(worker):
+        batches = worker.steps(state := [])
+        if (step := next(batches, None)) is not None:
+            state.append(step)
+        for step in batches:
+            state.append(step)
+        return state
+
+    check_job(train)

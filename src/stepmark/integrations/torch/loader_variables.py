@@ -22,12 +22,13 @@ import numpy as np
 import torch
 from torch.utils.data import Dataset, Sampler
 
+from stepmark.data.rules import get_rules_version
 from stepmark.data.source import FindOrigin
 from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.generators import list_global_generators
 from stepmark.state.codec.instances import get_package
 from stepmark.state.variables.digest import Digester
-from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class
+from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class, is_handle_class
 from stepmark.state.variables.library_values import is_tokenizer_backend
 from stepmark.state.variables.scopes import (
     read_class_attributes,
@@ -145,11 +146,14 @@ class LoaderVariableReader:
             self._current = name, value, is_seekable = self._leaves.popleft()
             self.values[name] = value
             self._item_indexes, self._digester.has_unreadable_iterator = itertools.count(), False
+            self._digester.opaque_classes.clear()
             value = "process-local" if _describes_process(name, value) else value
             start_time = time.thread_time()
             digest = self._digester.compute_digest(value, self._identify_object)
             self.digest_seconds[name] = time.thread_time() - start_time
             is_hidden = self._digester.has_unreadable_iterator and not is_seekable
+            if not all(map(is_handle_class, self._digester.opaque_classes)):
+                is_hidden |= get_rules_version() >= 5
             self.digests[name] = digest ^ seek_step if is_hidden else digest
             if name in self._shared_names and not is_hidden:
                 self.digests[name + SHARED_VALUE_SUFFIX] = self._digester.compute_digest(

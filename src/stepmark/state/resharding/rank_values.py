@@ -9,7 +9,7 @@ import numpy as np
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import CONTAINERS, CUSTOM_FACTORY, MAPPINGS
-from stepmark.state.memory.ranges import describe_array, get_address
+from stepmark.state.memory.ranges import copy_elements, describe_array, get_address
 from stepmark.state.resharding.module_nodes import add_unlisted_buffers, list_entries, reset_buffers
 from stepmark.state.resharding.old_values import find_entry
 from stepmark.state.resharding.parts import list_descendants
@@ -188,6 +188,7 @@ def assign_value(
     capture.write_into(buffer.data, 1)
     sources = {i: get_address(buffer) + offset for i, (offset, _) in enumerate(structure.regions)}
     builder = Builder(structure, origins.classes | graph.classes)
+    builder.kept_indexes = _fill_other_layouts(graph.nodes, targets, sources)
     for index, node in enumerate(graph.nodes):
         if node.kind == "reference" or requires_target(node):
             targets.setdefault(index, graph.objects[index])
@@ -246,6 +247,8 @@ def _match_initial_objects(
         if kind in MAPPINGS and nodes[index].kind in MAPPINGS:  # It keeps its class and factory.
             nodes[index].kind = kind
             nodes[index].detail = CUSTOM_FACTORY if kind == "defaultdict" else None
+        if kind == nodes[index].kind == "deque":
+            nodes[index].detail = initial_objects[path].maxlen
         described = describe_array(initial_objects[path])
         if described and {nodes[index].kind, described[0].kind} <= {"tensor", "parameter"}:
             nodes[index].kind = described[0].kind
@@ -261,6 +264,22 @@ def _match_initial_objects(
                 f"updates its initial value in place, which is {expected}"
             )
     return targets
+
+
+def _fill_other_layouts(
+    nodes: list[Any], targets: dict[int, Any], sources: dict[int, int]
+) -> set[int]:
+    """Fill the initial arrays that a restore would replace for their strides, and return those."""
+    indexes = set()
+    for index, target in targets.items():
+        if type(node := nodes[index]) is Array and (described := describe_array(target)):
+            layout, address = described
+            is_fillable = layout.writeable and layout.shape == node.shape and 0 not in node.shape
+            if is_fillable and (node.strides, node.writeable) != (layout.strides, True):
+                source = sources[node.region] + node.offset
+                copy_elements(node, address, layout.strides, source, node.strides)
+                indexes.add(index)
+    return indexes
 
 
 def _describe_value(value: Any) -> str:

@@ -173,6 +173,8 @@ class Structure(_CommonFields):
     step_numbers: dict[str, Number] = {}
     # By node, where a variable in `process_local` has had the same object since the loop began.
     constant_links: dict[Index, Link] = {}
+    # The function and number of the `for` statement that was asking for a batch.
+    loop_location: str = ""
 
 
 class StructureV1(_CommonFields):

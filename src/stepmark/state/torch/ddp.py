@@ -16,6 +16,7 @@ from torch.utils._pytree import tree_leaves
 from stepmark.errors import UsageError
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
+_fixed_wrappers: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def prepare_wrapper(owner: Any) -> SimpleNamespace | None:
@@ -24,16 +25,27 @@ def prepare_wrapper(owner: Any) -> SimpleNamespace | None:
         return None
     if owner not in _records:
         _unify_division(owner)
-        if owner._comm_hooks:
-            # A hook works on buckets, which each new process regroups after one iteration.
-            # DDP regroups only once, so doing it now gives every step the same buckets.
-            owner.reducer._push_all_rebuilt_params()
-            owner.reducer._rebuild_buckets()
+        fix_buckets(owner)
         if owner.static_graph:
             owner.register_forward_hook(_prepare_first_iteration)
         is_dynamic = owner.find_unused_parameters and not owner.static_graph
         _records[owner] = _track_usage(owner) if is_dynamic else None
     return _records[owner]
+
+
+def fix_buckets(owner: Any) -> None:
+    """Call it for each module before a loop. The job may register a hook between two phases.
+
+    A communication hook works on buckets, which each new process regroups after one iteration.
+    DDP regroups only once, so doing it now gives every step the same buckets.
+    """
+    has_hook = issubclass(type(owner), DistributedDataParallel) and owner._comm_hooks
+    if has_hook and owner not in _fixed_wrappers:
+        _fixed_wrappers.add(owner)
+        if owner in _records and not _records[owner]:  # With a record, DDP never regroups.
+            owner.reducer._reset_state()
+        owner.reducer._push_all_rebuilt_params()
+        owner.reducer._rebuild_buckets()
 
 
 def get_hook_state(owner: Any) -> Any:
@@ -45,6 +57,7 @@ def get_hook_state(owner: Any) -> Any:
 def replay_usage(owner: Any) -> None:
     """Call once the gradients and the record are restored."""
     if record := prepare_wrapper(owner):
+        owner.reducer._reset_state()  # It clears the marks of an earlier phase's restore.
         for index in record.used_indexes:
             owner.reducer._autograd_hook(index)
 

@@ -18,6 +18,7 @@ from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.environment import EnvironmentCheck
 from stepmark.state.variables.exemptions import is_clock_reading, is_handle_class
 from stepmark.state.variables.mapped_files import MappedFiles
+from stepmark.state.variables.phase_variables import FinishedObjects, PhaseVariables
 from stepmark.state.variables.reader import VariableReader
 from stepmark.state.variables.scopes import Scopes, Variable
 from stepmark.state.variables.shared_instances import SharedInstances
@@ -73,6 +74,8 @@ class VariableCheck:
         self._list_verified_objects = list_verified_objects
         self.scopes = Scopes(is_job_module, is_released)
         self._wrapper_ids: set[int] = set()
+        self._wrapper_keys: set[tuple[object, str]] = set()
+        self._final_ids: dict[tuple[object, str], int] = {}
         self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
@@ -177,29 +180,54 @@ class VariableCheck:
         )
         self.changed_names.update(deleted_names)
 
-    def list_changed_keys(self, graph: Graph) -> set[tuple[object, str]]:
-        """Call after the loop. Return the variables that are new, changed or were not checked."""
-        reader = self._create_reader(graph)
-        return {
-            key
-            for key, _, value in self.scopes.list_variables()
-            if (baseline := self._baselines.get(key)) is None
-            or (
-                baseline.needs_digest(value)
-                and reader.compute_digest(value) not in baseline.digests
-            )
+    def record_final_ids(self) -> None:
+        """Call at the end of a phase. Afterwards only a rebinding of these variables counts.
+
+        They are listed, or reach the loop's iterators, whose ids other objects may now get.
+        """
+        self._wrapper_ids = set()
+        self._final_ids = {
+            key: id(value)
+            for key, name, value in self.scopes.list_variables()
+            if self._declarations.covers_name(name) or key in self._wrapper_keys
         }
 
-    def select_digests(self, keys: set[tuple[object, str]]) -> dict[str, int | None]:
-        """Return the results of `record_digests` for these variables and their attributes."""
+    def read_phase_variables(
+        self, previous: "VariableCheck", finished: FinishedObjects, graph: Graph
+    ) -> PhaseVariables:
+        """Call after `record_digests`. `previous` is the check of the phase that has ended."""
+        keys, reader = previous._list_changed_keys(finished.graph), self._create_reader(graph)
+        reader.finished_objects = finished
         variables = list(self.scopes.list_variables())
         prefixes = tuple(f"{name}." for key, name, _ in variables if key in keys)
-        return {
-            name: self._latest_digests[name]
+        values = {
+            name: value
             for _, name, value in variables
             if f"{name}.".startswith(prefixes) and name in self._latest_digests
             if not is_clock_reading(value)
         }
+        reset_names = tuple(f"{name}." for key, name, _ in variables if key in previous._final_ids)
+        return PhaseVariables(
+            {name: reader.compute_digest(value) for name, value in values.items()},
+            self._latest_digests,
+            {name for name in values if f"{name}.".startswith(reset_names)},
+        )
+
+    def _list_changed_keys(self, graph: Graph) -> set[tuple[object, str]]:
+        """Call after the loop. Return the variables that are new or have changed since its end."""
+        reader = self._create_reader(graph)
+
+        def has_changed(key: tuple[object, str], value: object) -> bool:
+            if key in self._final_ids:
+                return id(value) != self._final_ids[key]
+            if (baseline := self._baselines.get(key)) is None:
+                return True
+            return (
+                baseline.needs_digest(value)
+                and reader.compute_digest(value) not in baseline.digests
+            )
+
+        return {key for key, _, value in self.scopes.list_variables() if has_changed(key, value)}
 
     def report_names(self, names: Iterable[str]) -> None:
         """Add the undeclared ones to `changed_names`."""
@@ -227,6 +255,8 @@ class VariableCheck:
     ) -> None:
         key, name, value = variable
         digests = [reader.compute_digest(value)]
+        if not self._wrapper_ids.isdisjoint(reader.reached_exempt_ids):
+            self._wrapper_keys.add(key)
         stored_digest = reader.compute_stored_digest(value, digests[0])
         if reader.has_state_data:
             is_initial = (

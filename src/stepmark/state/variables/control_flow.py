@@ -59,6 +59,13 @@ def find_live_locals(code: CodeType, offset: int) -> LiveLocals:
     return LiveLocals(frozenset(possible_names), frozenset(carried_names))
 
 
+@functools.lru_cache(maxsize=64)
+def find_loop_number(code: CodeType, offset: int) -> int:
+    """Return which `for` statement waits at `offset`, from 1 on, or 0 for a call of `next`."""
+    names = [item.opname for item in dis.get_instructions(code) if item.offset <= offset]
+    return names.count("FOR_ITER") if names[-1] == "FOR_ITER" else 0
+
+
 def _list_accesses(instruction: dis.Instruction) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """Return the locals that it binds, and those that it reads. Python 3.13 combines two."""
     name, argument = instruction.opname, instruction.argval

@@ -11,7 +11,12 @@ IDENTITY_SUFFIX = "<identity>"
 RESET_SUFFIX, HOOKS_SUFFIX, CONTAINERS_SUFFIX = "<reset>", "<hooks>", "<containers>"
 LAYOUT_SUFFIX, VIEWS_SUFFIX, WRITES_SUFFIX = "<layout>", "<views>", "<writes>"
 ORDER_SUFFIX, PROCESSES_SUFFIX, PASS_SUFFIX = "<order>", "<processes>", "<partial pass>"
+LOOPS_NAME = "<current loop>"
+"""The name for which of several `for` statements takes the batches."""
 _SUFFIX_ADVICE = {
+    LOOPS_NAME: "Several loops share the batches, and the resume has entered another one than the "
+    'checkpoint was in. Guard the earlier loop, as in `if state["phase"] == "warm-up"`, or list '
+    "<current loop> if the loops do the same.",
     ORDER_SUFFIX: "The data loader before <order>, or its sampler, dataset or collator, has an "
     "unsaved generator or count of passes. Do not shuffle it, or give them only generators that "
     "are in `state`. List that name only if no result depends on its order or draws.",

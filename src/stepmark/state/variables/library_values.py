@@ -57,11 +57,17 @@ def find_position_reader(cls: type) -> Callable[[Any], object] | None:
     """Like `find_content_reader`, for the classes that stored digests do not read."""
     if cls is mmap.mmap:
         return mmap.mmap.tell
-    if cls.__module__ == "zlib":
-        return _read_stream_fields
+    if cls.__module__ == "zlib" and cls.__name__ in ("Decompress", "_ZlibDecompressor"):
+        return _read_zlib_totals
     if cls.__module__ == "multiprocessing.managers" and hasattr(cls, "_callmethod"):
         return None if cls.__name__ in _SYNCHRONIZATION_PROXY_NAMES else _read_proxy
     return None
+
+
+def _read_zlib_totals(stream: object) -> object:
+    """Its C structure begins with a `z_stream`, which has `total_in` and `total_out` here."""
+    fields = _read_stream_fields(stream)
+    return fields[16:24], fields[40:48]
 
 
 def _read_proxy(proxy: Any) -> object:

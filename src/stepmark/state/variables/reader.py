@@ -6,6 +6,7 @@ from types import FunctionType
 from typing import Any
 
 from stepmark.state.variables.digest import Digester
+from stepmark.state.variables.phase_variables import FinishedObjects
 from stepmark.state.variables.scopes import Scopes
 from stepmark.state.variables.state_objects import StateObjects
 from stepmark.state.variables.variable_digest import VariableDigester
@@ -30,13 +31,17 @@ class VariableReader:
         self._scopes, self._exempt_ids = scopes, exempt_ids
         self.has_state_data = False
         """Whether the value of the last `compute_digest` reaches data of the state."""
+        self.reached_exempt_ids: set[int] = set()
+        """Those that the value of the last `compute_digest` reaches."""
+        self.finished_objects = FinishedObjects()
+        """Assign it before the first digest."""
 
     def is_read(self, value: object) -> bool:
         return id(value) not in self._exempt_ids and value not in self.state_objects
 
     def compute_digest(self, value: object) -> int | None:
         """Return None if a change cannot be ruled out."""
-        self.has_state_data = False
+        self.has_state_data, self.reached_exempt_ids = False, set()
         self.digester.opaque_classes.clear()
         if not isinstance(digester := self.digester, VariableDigester):
             return self._compute_digest(value, self._identify_with_data)
@@ -78,10 +83,12 @@ class VariableReader:
     @functools.cached_property
     def _known_ids(self) -> set[int]:
         """Instances become scopes before the first digest."""
-        return self._exempt_ids.union(self._scopes.list_ids(), self.state_objects.list_ids())
+        state_ids = self.state_objects.list_ids(), self.finished_objects.list_ids()
+        return self._exempt_ids.union(self._scopes.list_ids(), *state_ids)
 
     def _identify_object(self, value: object) -> object:
         if id(value) in self._exempt_ids:
+            self.reached_exempt_ids.add(id(value))
             return self._exempt_indexes.setdefault(id(value), len(self._exempt_indexes))
         if id(value) in self._local_cell_ids:
             return "local"
@@ -95,4 +102,4 @@ class VariableReader:
         if (token := self._identify_object(value)) is None:
             token = self.state_objects.identify_object(value)
             self.has_state_data |= token is not None
-        return token
+        return self.finished_objects.identify_object(value) if token is None else token

@@ -5,13 +5,14 @@ cannot tell `if is_due: loss = ...` before `if is_due: print(loss)` from a read 
 So a snapshot keeps them if they are numbers, which are small and immutable.
 """
 
+import itertools
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from stepmark.state.codec.scalars import decode_scalar, encode_scalar
 from stepmark.state.snapshot.format import Number, Scalar
-from stepmark.state.variables.control_flow import find_live_locals
+from stepmark.state.variables.control_flow import find_live_locals, find_loop_number
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import Scopes
 
@@ -43,6 +44,14 @@ def read_step_locals(
         elif issubclass(type(value), _NUMBER_CLASSES) and (scalar := encode_scalar(value, True)):
             result.numbers[full_name] = scalar
     return result
+
+
+def locate_loop(scopes: Scopes) -> str:
+    """Return the function and number of the `for` statement that is asking for a batch, or ""."""
+    for name, frame in itertools.islice(scopes.name_frames().items(), 1):
+        if number := find_loop_number(frame.f_code, frame.f_lasti):
+            return f"{name}:{number}"
+    return ""
 
 
 def decode_numbers(numbers: dict[str, Number]) -> dict[str, object]:

@@ -2,7 +2,7 @@
 
 import dataclasses
 import random
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 
 import numpy as np
 import pytest
@@ -311,3 +311,23 @@ def test_only_generators_that_differ_between_ranks_are_reseeded(old_count):
     assert (
         resize_ranks(later_parts, 6, create_state, read_result=draw_numbers)[0][1] != results[0][1]
     )
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_result_with_another_layout_fills_the_initial_objects(order):
+    def create_state(_, world_size):
+        table = np.zeros((6 // world_size, 2), order=order)
+        initial_values.append({"table": table, "recent": deque(maxlen=2)})
+        return dict(initial_values[-1])
+
+    def create_functions(rank, world_size):
+        return {"table": lambda _: whole[rank::world_size], "recent": lambda _: deque([1, 2, 3])}
+
+    def check_rank(state, rank, world_size):
+        assert all(state[key] is value for key, value in initial_values[-1].items())
+        assert state["table"].tolist() == whole[rank::world_size].tolist()
+        assert (list(state["recent"]), state["recent"].maxlen) == ([2, 3], 2)
+
+    initial_values, whole = [], np.arange(12.0).reshape(6, 2)
+    parts = save_ranks(2, create_state, lambda *_: None)
+    resize_ranks(parts, 3, create_state, create_functions=create_functions, read_result=check_rank)
