@@ -6,7 +6,7 @@ changed most of them.
 
 | Case | Prototype | What it would refuse | Chosen |
 |---|---|---|---|
-| An object without visible data | Name each | Process groups, scripted modules, compiled JAX functions, `regex` patterns, Parquet and safetensors files, S3 clients, LU factors | Name it unless its package or type is in a list of handles. Read the position of a decompressor or an `mmap`. |
+| An object without visible data | Name each | Process groups, scripted modules, compiled JAX functions, `regex` patterns, Parquet and safetensors files, S3 clients, LU factors | Name it unless its package or type is in a list of handles. Read the position of a decompressor. |
 | A writable mapping | Name each | `np.memmap(path)` of a token file, whose default mode is `r+` | Name `NAME<writes>` after a write. |
 | The environment | Name each change | A first import inside a step, which sets variables | Name what the job's own code writes or mentions. |
 | A local that a step may read before it binds it | Name each | `if is_due: loss = ...` before `if is_due: print(loss)`, and any use of an inner loop's result | Name it if no binding of the same step can precede the read. Otherwise restore it if it is a number. |
@@ -16,6 +16,9 @@ changed most of them.
 
 Of 63 common objects of the installed libraries, 16 reached an object without visible data (measured). Five of those types give `builtins` as their module, as every extension type does that
 declares none. So the first version, which exempted the standard library, would have missed a simulator written with PyO3. The list of handles will lack some constants. Those cost one name in `process_local`, and never a wrong result.
+
+The first version also compared the position of an `mmap`. A tester of the fix, a model, showed that this refused a job that seeks before each `readline`, so it was removed.
+A job that reads a mapping in sequence is left to the replay check.
 
 Restoring numbers departs from "a checkpoint saves no variable". The alternatives were a refusal of the correlated conditions above, or tracing each read, which comes too late for the checkpoints
 between the binding and the read. Objects are not restored, because they have aliases, may be large, and may be secrets. A local that every read takes from an earlier step is named even if it is a number, because a resize could not restore it.

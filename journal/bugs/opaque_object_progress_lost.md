@@ -12,7 +12,7 @@ copied, so the bytes of their C structure count, which include their positions.
 At first every compressor counted as changed, which refused a job that had read a `tarfile` stream before its loop.
 
 **Second fix.** A variable that reaches any other object without visible data now counts as changed, as does a manager's queue with items.
-The positions of a `zlib` decompressor and an `mmap` are read. [Unverified variables](../unverified-variables.md) has the exempt types and the survey.
+The position of a `zlib` decompressor is read. [Unverified variables](../unverified-variables.md) has the exempt types and the survey.
 `tests/unit/state/test_unverified_variables.py` tests them.
 
 **Left.** No Python object shows a C library's global, so a job that uses one cannot be told from one whose library has none. `test_state_in_a_c_library_is_not_lost` in `test_known_issues.py` is expected to fail.

@@ -38,7 +38,9 @@ def test_extension_object_that_exposes_no_data_is_named():
 
 def test_job_of_an_earlier_release_needs_no_new_declaration():
     def train(worker):
-        return train_with_value(worker, isal_zlib.decompressobj, lambda *_: 0, rules_version=4)
+        decompressors = zlib.decompressobj(), isal_zlib.decompressobj()
+        for _ in worker.steps({}, rules_version=4):
+            decompressors[0].decompress(b"" if decompressors[0].eof else STREAM)
 
     check_job(train, step_count=2)
 
@@ -84,14 +86,13 @@ def test_older_mapped_file_is_named_only_if_a_step_writes_to_it(
     assert "value<writes>" in list_lost_names(train_with_value, map_file, add_step)
 
 
-def test_mapping_is_named_if_its_position_changes(tmp_path):
+def test_mapping_that_a_step_seeks_and_reads_is_not_named(tmp_path):
     def map_file():
         with open(tmp_path / "lines", "rb") as file:
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
     (tmp_path / "lines").write_text("a\n" * 9)
-    check_job(train_with_value, map_file, lambda mapping, step: mapping[step], step_count=2)
-    assert list_lost_names(train_with_value, map_file, lambda m, _: m.readline()) == ["value"]
+    check_job(train_with_value, map_file, lambda m, s: (m.seek(s), m.readline()), step_count=2)
 
 
 def test_environment_variable_that_the_job_deletes_by_a_computed_name_is_named(monkeypatch):

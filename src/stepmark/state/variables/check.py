@@ -62,7 +62,7 @@ class VariableCheck:
     def __init__(
         self, state: object, origins: Origins, job: JobContext, *, is_released: bool = False
     ) -> None:
-        is_job_module, declarations, list_verified_objects, _ = job
+        is_job_module, declarations, list_verified_objects, self._rules_version = job
         self.changed_names: set[str] = set()
         self.derived_digests: dict[str, int | None] = {}
         self.expensive_seconds: dict[str, float] = {}
@@ -278,6 +278,8 @@ class VariableCheck:
         exempt_objects = [*list_global_generators(), *self._list_verified_objects(), *skipped]
         exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
         digester = (Digester if self._is_released else VariableDigester)(self._is_job_module)
+        if isinstance(digester, VariableDigester):
+            digester.reads_positions = self._rules_version >= 5
         immutable_indexes = [] if self._is_released else list_immutable_indexes(graph)
         objects = StateObjects(graph, self._origins, immutable_indexes)
         return VariableReader(digester, self.scopes, objects, exempt_ids, self._exempt_indexes)

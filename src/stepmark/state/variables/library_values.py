@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import functools
-import mmap
 import sys
 import threading
 import traceback
@@ -55,8 +54,6 @@ def find_content_reader(
 
 def find_position_reader(cls: type) -> Callable[[Any], object] | None:
     """Like `find_content_reader`, for the classes that stored digests do not read."""
-    if cls is mmap.mmap:
-        return mmap.mmap.tell
     if cls.__module__ == "zlib" and cls.__name__ in ("Decompress", "_ZlibDecompressor"):
         return _read_zlib_totals
     if cls.__module__ == "multiprocessing.managers" and hasattr(cls, "_callmethod"):

@@ -46,6 +46,8 @@ class VariableDigester(Digester):
         super().__init__(is_job_module)
         self.mapped_addresses: list[int] = []
         """Those of the arrays in mapped files, which a digest does not cover."""
+        self.reads_positions = True
+        """False for a job that began before rules version 5."""
         self.has_scipy_cache = False
         """Whether a digest has omitted the caches of a SciPy object."""
         self.includes_scipy_caches = False
@@ -73,7 +75,9 @@ class VariableDigester(Digester):
         if find_class("torch._dynamo.eval_frame:OptimizedModule") in cls.__mro__:
             # Its other fields describe the compilations of this process.
             return functools.partial(self._split_unstored, split, lambda module: module._orig_mod)
-        if read_position := find_position_reader(cls):
+        if cls is mmap.mmap:
+            return functools.partial(self._split_mapping, split)
+        if self.reads_positions and (read_position := find_position_reader(cls)):
             return functools.partial(self._split_unstored, split, read_position)
         library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
         if is_exempt_class(cls) and cls not in library_bases:
@@ -108,6 +112,12 @@ class VariableDigester(Digester):
             return None, [contents]
         return "closed", ()
 
+    def _split_mapping(self, split: Callable[[Any], Parts], mapping: Any) -> Parts:
+        """Its position is not read, because most jobs seek before each `readline`."""
+        if not mapping.closed:
+            self.mapped_addresses.append(get_buffer_address(memoryview(mapping)))
+        return split(mapping)
+
     def _split_unstored(
         self, split: Callable[[Any], Parts], read_part: Callable[[Any], object], value: Any
     ) -> Parts:
@@ -116,8 +126,6 @@ class VariableDigester(Digester):
             return split(value)
         self.has_other_stored_digest = True
         with contextlib.suppress(Exception):  # It is closed.
-            if type(value) is mmap.mmap:
-                self.mapped_addresses.append(get_buffer_address(memoryview(value)))
             if (part := read_part(value)) is UNREADABLE:
                 self.opaque_classes.add(type(value))
             return None, [part]
