@@ -71,7 +71,8 @@ def list_exceptions(run):
 
 def parse_variable_names(message):
     if REFUSAL_REASON in message:
-        return json.loads(re.search(r"\.{3}, process_local=(\[.*\])", message)[1])
+        # The status may begin with the failure that preceded the refused launch.
+        return json.loads(re.findall(r"\.{3}, process_local=(\[.*\])", message)[-1])
     return re.findall(r"Error: .*'(\w+)'.*\n.* only an earlier step binds", message)
 
 
