@@ -187,6 +187,24 @@ def run_fit(create_trainer):
     Path("result.json").write_text(json.dumps(result))
 
 
+def train_with_monitor(worker):
+    """`epoch_index` improves in each epoch, but stays below every loss."""
+
+    class IndexLogger(Classifier):
+        def on_validation_epoch_end(self):
+            self.log("epoch_index", -10.0 + self.current_epoch)
+
+    monitor, mode = worker.args
+    stopping = callbacks.EarlyStopping(monitor, mode=mode, patience=1)
+    trainer = Trainer(
+        worker, max_epochs=4, callbacks=[stopping], enable_progress_bar=False, logger=False
+    )
+    torch.manual_seed(0)
+    model = IndexLogger(lambda optimizer: torch.optim.lr_scheduler.StepLR(optimizer, 9))
+    trainer.fit(model, *(data.DataLoader(create_points(8, 1), 4) for _ in range(2)))
+    Path("result.json").write_text(json.dumps([trainer.global_step, stopping.best_score.item()]))
+
+
 def train(worker):
     kill_steps = list(map(int, sys.argv[2:]))
     run_with_kills(

@@ -100,3 +100,13 @@ def test_stop_during_an_end_hook_commits_the_last_step(cluster, tmp_path):
     assert "has interrupted them" in run_command(*export, "model", check=False).stderr.decode()
     run_command(*export, "model@last")
     assert load_file(tmp_path / "export/model.safetensors")["weight"].item() == 5
+
+
+def test_changed_monitor_forgets_the_best_score_of_the_other_metric(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    target = f"{Path(__file__).with_name('lightning_options.py')}:train_with_monitor"
+    cluster.start(target, "validation_loss", "min", workers=1, stop_at_step=3, **OPTIONS)
+    cluster.wait(75, FRAMEWORK_TIMEOUT_SECONDS)
+    cluster.start(target, "epoch_index", "max", workers=1, allow_change="args", **OPTIONS)
+    cluster.wait(timeout=FRAMEWORK_TIMEOUT_SECONDS)
+    assert json.loads(Path("result.json").read_text()) == [8, -7]

@@ -104,7 +104,9 @@ class CheckpointFiles:
                 return self._stamp.encode() in pickled
             file.seek(0)
             saved, trainer = torch.load(file, weights_only=True), self._trainer
-            weights = dict(saved["state_dict"]), dict(trainer.lightning_module.state_dict())
+            # WeightAveraging has put the average under the usual key.
+            saved_weights = saved.get("current_model_state", saved["state_dict"])
+            weights = dict(saved_weights), dict(trainer.lightning_module.state_dict())
             is_equal = operator.eq(*map(compute_state_digests, weights))
             return bool(is_equal and saved["global_step"] == trainer.global_step)
         return False

@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader, Sampler
 from stepmark.integrations.declared_fields import OtherAttributes
 from stepmark.integrations.lightning.checkpoint_files import CheckpointFiles
 from stepmark.integrations.lightning.logged_results import LoggedResults
+from stepmark.integrations.lightning.monitors import MonitorSettings
 from stepmark.integrations.lightning.progress import TrainerProgress
 from stepmark.integrations.lightning.reporters import ReporterAttributes, has_job_class
 from stepmark.state.codec.instances import get_package
@@ -67,7 +68,7 @@ def declare_state(worker: Worker, trainer: Any) -> JobState:
         "validation": validation,
         "trainer": trainer_holder,
         "progress": TrainerProgress(trainer),
-        "logged": LoggedResults(trainer),
+        "logged": LoggedResults(trainer, MonitorSettings(saved_callbacks)),
         "checkpoint_files": CheckpointFiles(worker, trainer),
     }
     # A logged value may be a clock reading, and file names depend on the files of earlier runs.

@@ -13,6 +13,7 @@ from lightning.pytorch.trainer.connectors.logger_connector.result import (
 )
 
 from stepmark.errors import UsageError
+from stepmark.integrations.lightning.monitors import MonitorSettings
 
 _METRIC_FIELDS = (
     *("value", "cumulated_batch_size", "has_reset"),
@@ -27,8 +28,8 @@ _CONNECTOR_FIELDS = (
 class LoggedResults:
     """The running sums of an epoch, and the last values, which callbacks and schedulers monitor."""
 
-    def __init__(self, trainer: Any) -> None:
-        self._trainer = trainer
+    def __init__(self, trainer: Any, monitors: MonitorSettings) -> None:
+        self._trainer, self.monitors = trainer, monitors
         epoch_loop = trainer.fit_loop.epoch_loop
         self._val_loop = epoch_loop.val_loop
         self._collections = {
@@ -41,6 +42,7 @@ class LoggedResults:
         fields = {name: _detach(getattr(connector, name)) for name in _CONNECTOR_FIELDS}
         # A logger gets them as the steps of the values that validation_step has logged.
         fields["validation_batch_counts"] = dict(self._val_loop._seen_batches_per_dataloader)
+        fields["monitors"] = dict(self.monitors.saved)
         return fields | {
             stage: {key: self._save_metric(metric) for key, metric in collection.items()}
             for stage, collection in self._collections.items()
@@ -48,7 +50,12 @@ class LoggedResults:
 
     def load_state_dict(self, saved: dict[str, Any]) -> None:
         for name in _CONNECTOR_FIELDS:
-            setattr(self._trainer._logger_connector, name, saved[name])
+            if type(values := getattr(self._trainer._logger_connector, name)) is dict:
+                values.clear()  # A hook may have kept `trainer.callback_metrics`.
+                values.update(saved[name])
+            else:
+                setattr(self._trainer._logger_connector, name, saved[name])
+        self.monitors.saved = dict(saved.get("monitors", {}))
         self._val_loop._seen_batches_per_dataloader.update(saved.get("validation_batch_counts", {}))
         for stage, collection in self._collections.items():
             collection.clear()

@@ -66,6 +66,7 @@ class FitSteps:
             raise UsageError(f"state has the Trainer's own keys {sorted(shared_keys)}; rename them")
         own_state.update(job.state)  # The job may assign to its keys in a step.
         self._checkpoint_files = job.state["checkpoint_files"]
+        self._monitors = job.state["logged"].monitors
         self._source = self._create_source(options)
         options = replace(
             options,
@@ -90,6 +91,7 @@ class FitSteps:
         self._window.batches.extend(batch.records)
         self._next_position = self._source.locate_step(batch.step)
         self._metrics.attach_loop(self._loop)
+        self._monitors.reset_changed_callbacks()
         return True
 
     def prepare_batch(self) -> bool:
