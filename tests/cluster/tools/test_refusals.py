@@ -83,15 +83,16 @@ def original_directory(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.chdir(directory)
         run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
-        (directory / "pause-25").touch()
+        # No second checkpoint may be in flight at the kill: the next election would commit it.
+        (directory / "pause-15").touch()
         cluster = Cluster(directory / "interrupted")
         options = {"workers": 1, "storage_nodes": 3, "checkpoint_steps": 10}
         try:
             cluster.start(TARGET, 30, ".", **options, archive="interrupted-archive")
-            cluster.wait_for_status(lambda s: s.step == 25 and s.archive and s.archive.step)
+            cluster.wait_for_status(lambda s: s.step == 15 and s.archive and s.archive.step)
         finally:
             cluster.kill()
-    (directory / "pause-25").unlink()
+    (directory / "pause-15").unlink()
     shutil.copytree(directory / "run/storage-0", directory / "machine/storage")
     shutil.copy(directory / "run/created", directory / "machine")
     shutil.copy(directory / "run/token", directory)
