@@ -1,4 +1,4 @@
-Status: closed for new jobs
+Status: closed, with a limit: a shard that a step adds to older files looks like another program's, and is ignored.
 
 # A dataset that a step wrote again with more shards omitted the new ones
 
@@ -24,11 +24,10 @@ step on, it is also refused if the launch has recorded its files as the job's ow
 
 ## After 0.5.0
 
-From version 5 of the input rules, a dataset that a step creates is refused if its wildcard matches more files than the launch's list has,
-whoever added them, and also at a URL. A dataset that was created before the loop still ignores added files, as the manual promises.
+**Failed attempt** (commit dfcde590). A dataset that a step created was refused if its wildcard matched more files than the launch's list,
+whoever had added them. That failed `test_recovery_without_any_cache_ignores_added_files`: a job that opens its validation files in each
+step would end as soon as anyone added one, although the manual promises that a launch ignores it. It was undone. The two cases leave the
+same files and times. An audit hook could see a write by Python, but not PyArrow's, and it would run for every call of `id`.
 
 The loop's boundaries are now those of each phase. So a wildcard over the files that the code between two phases has written is no longer
-refused.
-
-**Tests.** `test_step_may_add_a_shard_to_older_files` and the two after it. **Cost.** One listing for each opening of a dataset that a step
-has created.
+refused (`test_phase_may_match_the_files_that_the_code_before_it_has_written`).

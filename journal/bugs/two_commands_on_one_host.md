@@ -17,8 +17,8 @@ on them is on one machine by construction. Adopting the other command's domain w
 and the coarse monotonic clock is exact to the nanosecond, and each clone sets its own clock. It was equal in 60,000 reads from three network namespaces. Each storage node reports both values, and the
 coordinators give the nodes of one kernel one domain, unless `--failure-domain` names theirs. A refusal would have needed a new option in every pod.
 
-They merge only if the cluster has more boot ids than its parity, or at least three. Otherwise a cluster of containers on one machine, as in tests and demos, could store no checkpoint. So these still count too
-many domains: such a cluster; one on two machines whose parity is already 2; and containers between whose starts the clock was set. Clones whose clocks were never set count too few.
+They merge only if the cluster has [at least three boot ids](two_containers_lose_data.md). Otherwise a cluster of containers on one machine, as in tests and demos, could store no checkpoint. So these still count too
+many domains: such a cluster; one on two machines; and containers between whose starts the clock was set. Clones whose clocks were never set count too few.
 
 | Default that was rejected, by reasoning | Why |
 |---|---|

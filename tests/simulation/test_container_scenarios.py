@@ -57,6 +57,7 @@ def test_job_survives_the_machines_that_it_reports(
     ("boot_ids", "clock_offsets"),
     [
         pytest.param("aaaaa", [0, 0, 0, 0, 1], id="one machine whose clock has stepped"),
+        pytest.param("aaabb", None, id="two machines"),
         pytest.param("aaabc", [1, 2, 3, 4, 5], id="clones of a virtual machine"),
         pytest.param("aaabc", [None] * 5, id="explicit domains"),
     ],

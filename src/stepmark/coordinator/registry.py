@@ -84,7 +84,7 @@ class Registry:
         """By node id: the last process that disappeared before it had answered a check."""
         self._verification_failures: Counter[int] = Counter()
         self._kernels = SharedKernels()
-        self._kernel_inputs: tuple[int, int] | None = None
+        self._kernel_revision: int | None = None
         self._failure_timeout = failure_timeout
         self._record: ControlRecord | None = None
         self._reports: dict[int, Report] = {}
@@ -204,15 +204,14 @@ class Registry:
 
     def merge_shared_kernels(self) -> None:
         """Give the storage nodes of one kernel one failure domain."""
-        parity_count = self._record.membership.parity_count if self._record else 1
-        if self._kernel_inputs == (self.storage_revision, parity_count):
+        if self._kernel_revision == self.storage_revision:
             return
-        if self._kernels.update_domains([r.info for r in self.storage.values()], parity_count):
+        if self._kernels.update_domains([r.info for r in self.storage.values()]):
             for node_id, report in self.storage.items():
                 merged = self._kernels.apply_domain(report)
                 self.storage[node_id] = self._reports[report.info.process_id] = merged
             self.storage_revision += 1
-        self._kernel_inputs = (self.storage_revision, parity_count)
+        self._kernel_revision = self.storage_revision
 
     def set_excluded_nodes(self, node_ids: Collection[int]) -> None:
         admitted = [report for report in self.excluded.values() if report.node_id not in node_ids]

@@ -17,11 +17,11 @@ class SharedKernels:
     def __init__(self) -> None:
         self._domains: dict[KernelId, str] = {}
 
-    def update_domains(self, nodes: Collection[NodeInfo], parity_count: int) -> bool:
+    def update_domains(self, nodes: Collection[NodeInfo]) -> bool:
         """Return whether a domain is new. A kernel keeps its domain while it has a live node.
 
-        A cluster on too few kernels could store no checkpoint with merged domains. Its containers
-        stay domains of their own, like the nodes of a local run.
+        Two merged domains would survive the loss of neither, and lower the parity. So the
+        containers of one or two kernels stay domains of their own, like the nodes of a local run.
         """
         hosts: dict[KernelId, set[str]] = defaultdict(set)
         for info in nodes:
@@ -29,7 +29,7 @@ class SharedKernels:
                 hosts[info.kernel_id].add(info.address[0])
         previous = {kernel: name for kernel, name in self._domains.items() if kernel in hosts}
         self._domains = dict(previous)
-        if len({kernel.boot_id for kernel in hosts}) > min(parity_count, RETAINED_PARITY_COUNT):
+        if len({kernel.boot_id for kernel in hosts}) > RETAINED_PARITY_COUNT:
             for kernel, names in hosts.items():
                 if len(names) > 1 and kernel.clock_offset is not None:
                     self._domains.setdefault(kernel, min(names))

@@ -22,7 +22,6 @@ from stepmark.data.index.contexts import (
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.indexing import Indexer
 from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
-from stepmark.data.index.written_files import record_creation
 from stepmark.data.layout import DatasetLayout, IntArray
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.rules import get_rules_version
@@ -55,7 +54,6 @@ class FileDataset(ABC, Generic[WindowT]):
         match_directory: DirectoryMatcher | None = None,
     ) -> None:
         self._files = create_shard_files(paths, storage_options, match_directory)
-        record_creation(self._files)
         self._format_name = format_name
         self._opened: tuple[DatasetLayout, RandomAccessReader] | None = None
 

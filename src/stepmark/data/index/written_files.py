@@ -2,14 +2,13 @@
 
 import os
 import time
-import weakref
 from pathlib import Path
 
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.index.launch_lists import find_launch_list, list_launch_files
 from stepmark.data.index.shard_index import ShardIndex
 from stepmark.data.index.spare_copies import get_change_time, is_new_file
-from stepmark.data.rules import apply_rule, get_rules_version
+from stepmark.data.rules import apply_rule
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError, UsageError
 
@@ -19,34 +18,22 @@ _Version = tuple[int, int] | None
 _local_versions: dict[Path, dict[str, _Version]] = {}
 _loop_times: list[float] = []
 """When this process began and ended each of its loops."""
-_files_of_steps = weakref.WeakValueDictionary[int, ShardFiles]()
-"""By id, those of the datasets that a step has created."""
 
 
 def record_loop_boundary() -> None:
     _loop_times.append(time.time())
 
 
-def record_creation(files: ShardFiles) -> None:
-    if _is_in_loop():
-        _files_of_steps[id(files)] = files
-
-
-def _is_in_loop() -> bool:
-    return len(_loop_times) % 2 == 1
-
-
 def check_step_output(context: InputContext, key: str, files: ShardFiles) -> None:
-    """Refuse a wildcard or directory over files that a step may have written.
+    """Refuse a wildcard or directory over files that a step has written.
 
     The launch's list would omit the files of later steps. A new listing would give them to an
     earlier step that a recovery repeats.
     """
-    if not _loop_times:
+    if not _loop_times or files.is_remote:
         return
     file_list = find_launch_list(context, key)
-    may_precede_job = files.is_remote or bool(file_list and file_list.content_digest)
-    if may_precede_job and not (id(files) in _files_of_steps and get_rules_version() >= 5):
+    if file_list and file_list.content_digest:  # The files preceded the job.
         return
     try:
         listed = files.list_files()
@@ -54,8 +41,7 @@ def check_step_output(context: InputContext, key: str, files: ShardFiles) -> Non
     except (OSError, DataError):  # The scan or a read raises it, if the files are needed.
         return
     is_step_output = (
-        _is_in_loop()
-        and not may_precede_job
+        len(_loop_times) % 2 == 1
         and [file.name for file in listed] != files.patterns
         and all(is_new_file(files, file) for file in listed)
         and any(get_change_time(file) > _loop_times[-1] for file in listed)
@@ -64,9 +50,9 @@ def check_step_output(context: InputContext, key: str, files: ShardFiles) -> Non
     defect = f"the files that a step adds to {path!r} are omitted"
     if (is_step_output or has_omitted_files) and apply_rule(3, defect):
         raise UsageError(
-            f"{path!r} matches files that have been written while this job ran, so a recovery "
-            "could match other files. Pass the list of the paths instead of a wildcard or "
-            "directory, or create the dataset before the loop."
+            f"{path!r} matches files that this job has written while it ran, so a recovery could "
+            "match other files. Pass the list of the paths that the job has written, instead of "
+            "a wildcard or directory."
         )
 
 
