@@ -16,6 +16,9 @@ without a declaration only if it equals the new rank's own initial value. Otherw
 a constant that follows the rank or the worker count, which a resize from one worker used to copy to all ranks.
 `resharding/module_flags.py` carries the flags.
 
+A tester of the fix, a model, showed that it refused `weight_norm`, without a name. A weight that one of PyTorch's hooks recomputes is now skipped, and an initial value
+that has no digest is named.
+
 **Rejected.** Copying whatever is equal on the old ranks: it cannot tell `self.step += 1` from `self.seen += len(batch)`, and it would
 replace the new value of a buffer such as `1 / world_size`. Storing digests of the initial buffers: it shows that no step changed one, but not
 whether it differs in the new process because it is random, and must be copied, or because it follows the rank.

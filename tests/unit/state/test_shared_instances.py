@@ -2,6 +2,7 @@
 
 import dataclasses
 import tracemalloc
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -296,3 +297,17 @@ def test_object_of_a_listed_variable_that_a_step_has_changed_is_restored_as_a_co
         return state["best"], routes
 
     assert LocalWorker(3, [2]).run_job(train) == ([1, 0, 1, 2], [[0], [1]])
+
+
+@pytest.mark.parametrize("key", ["counts", "items", "weights"])
+def test_part_of_an_object_of_a_listed_variable_stays_shared_within_the_state(key):
+    def train(worker):
+        tasks = [{"counts": Counter({0: 0}), "items": [0], "weights": np.zeros(2)}]
+        for step in worker.steps(state := {}, process_local=["tasks"]):
+            if step == 0:
+                state["task"], part = tasks[0], tasks[0][key]
+                state["part"] = part[:1] if key == "weights" else part
+            state["part"][0] += step > 2
+        return state["task"][key][0]
+
+    check_job(train)

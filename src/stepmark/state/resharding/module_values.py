@@ -12,9 +12,12 @@ from typing import Any
 import torch
 from torch.nn.modules.batchnorm import _NormBase
 from torch.nn.parallel import DistributedDataParallel
+from torch.nn.utils.prune import BasePruningMethod
+from torch.nn.utils.spectral_norm import SpectralNorm
+from torch.nn.utils.weight_norm import WeightNorm
 from torch.optim.swa_utils import AveragedModel
 
-from stepmark.errors import MismatchError
+from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import MAPPINGS
 from stepmark.state.codec.instances import get_fields
 from stepmark.state.digests import compute_state_digests
@@ -87,9 +90,20 @@ def _list_values(
         member, key = owner.find_member(name)
         if isinstance(member, DistributedDataParallel) or "<" in name:  # DDP's own records.
             continue
+        if _is_derived(member, key):
+            continue
         if name not in buffers or not isinstance(member, _AVERAGING_CLASSES):
             fields = vars(member) | vars(member).get("_buffers", {})
             yield name, member, saved, fields.get(key, _MISSING)
+
+
+def _is_derived(module: Any, name: str) -> bool:
+    """Whether a hook computes the attribute from the parameters before each forward pass."""
+    return any(
+        (isinstance(hook, WeightNorm | SpectralNorm) and hook.name == name)
+        or (isinstance(hook, BasePruningMethod) and hook._tensor_name == name)
+        for hook in vars(module).get("_forward_pre_hooks", {}).values()
+    )
 
 
 class _Comparison:
@@ -116,7 +130,12 @@ class _Comparison:
         if node.kind == "object" and hasattr(initial, "state_dict"):
             initial = initial.state_dict()
         value = self._snapshot.read_value(saved, self._classes)
-        return compute_state_digests([value]) == compute_state_digests([initial])
+        if isinstance(initial, torch.Tensor):
+            initial = initial if initial.is_leaf else initial.detach()
+        try:
+            return compute_state_digests([value]) == compute_state_digests([initial])
+        except UsageError:  # The initial value is of an unsupported type.
+            return False
 
 
 def _list_initial_children(node: Any, initial: Any) -> dict[str, Any] | None:

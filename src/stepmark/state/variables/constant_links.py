@@ -13,7 +13,14 @@ from typing import Any
 import numpy as np
 
 from stepmark.state.codec.instances import get_fields, is_plain_class
-from stepmark.state.snapshot.format import Array, Link, Structure
+from stepmark.state.snapshot.format import (
+    Array,
+    Link,
+    Node,
+    Structure,
+    list_child_indexes,
+    list_reachable,
+)
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.variables.digest import SCALAR_TYPES
 
@@ -51,17 +58,38 @@ class ConstantLinks:
 
 
 def find_linked_objects(structure: Structure, get_variable: Callable[[str], Any]) -> dict[int, Any]:
-    """Return them by node. An array that has other views in the state must stay with those."""
+    """Return them by node. Each replaces all its parts, so no other node may share one."""
     if not structure.constant_links:
         return {}
     nodes, reader = structure.nodes, _PathReader()
-    region_counts = Counter(node.region for node in nodes if type(node) is Array)
+    use_counts = _count_uses(nodes)
+    fixed_indexes = {*structure.origins, *(table.owner for table in structure.attributes)}
+
+    def is_separate(root_index: int) -> bool:
+        indexes = list_reachable(nodes, [(root_index,)])
+        inner_counts = _count_uses(map(nodes.__getitem__, indexes))
+        return (
+            fixed_indexes.isdisjoint(indexes)
+            and all(nodes[index].kind != "cycle" for index in indexes)
+            and all(count == use_counts[part] for part, count in inner_counts.items())
+        )
+
     return {
         index: value
         for index, (name, path) in structure.constant_links.items()
-        if type(node := nodes[index]) is not Array or region_counts[node.region] == 1
+        if is_separate(index)
         if (value := reader.follow_path(get_variable(name), path)) is not None
     }
+
+
+def _count_uses(nodes: Iterable[Node]) -> Counter[tuple[str, int]]:
+    """Count the references of `nodes` to each node and to each region."""
+    counts: Counter[tuple[str, int]] = Counter()
+    for node in nodes:
+        counts.update(("node", index) for index in list_child_indexes(node))
+        if type(node) is Array:
+            counts["region", node.region] += 1
+    return counts
 
 
 class _Index:

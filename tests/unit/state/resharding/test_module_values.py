@@ -5,6 +5,7 @@ import torch
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
+from torch.nn.utils import prune
 
 from stepmark.errors import MismatchError
 from tests.unit.state.resharding.test_torch_values import create_mesh, resize_ranks, save_ranks
@@ -188,3 +189,33 @@ def test_optimizer_in_reshard_keeps_its_dtypes_and_groups(wrap):
         create_functions=lambda *_: {"optimizer": lambda old: old[0]},
         read_result=check_rank,
     )
+
+
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+@pytest.mark.parametrize(
+    "add_hook",
+    [nn.utils.weight_norm, nn.utils.spectral_norm, lambda m: prune.identity(m, "weight")],
+)
+def test_weight_that_a_hook_computes_needs_no_declaration(add_hook):
+    def create_state(*_):
+        return {"model": DistributedDataParallel(add_hook(create_layer()[0]), init_sync=False)}
+
+    def run_step(state, *_):
+        for parameter in state["model"].parameters():
+            parameter.data += 1
+        unwrap_model(state)(torch.ones(2))
+
+    resize_ranks(save_ranks(2, create_state, run_step), 3, create_state)
+
+
+def test_attribute_whose_initial_value_has_a_gradient_function_is_named():
+    def create_state(_, world_size):
+        model = create_layer()
+        model.penalty = model[0].weight.sum()
+        return {"model": WRAPPERS["ddp"](model, world_size)}
+
+    parts = save_ranks(
+        2, create_state, lambda s, *_: vars(unwrap_model(s)).update(penalty=torch.ones(()))
+    )
+    with pytest.raises(MismatchError, match=r"a value for .*module\.penalty"):
+        resize_ranks(parts, 3, create_state)
