@@ -151,6 +151,7 @@ def _request_scrub(
     addresses = {node.name: node.address for node in job.get_status().nodes}
     credentials = read_launch_info(run_dir).load_credentials()
     with closing(RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)) as source:
+        source.job_id = view.record.job_id
         names = view.record.membership.node_names
         source.update_holders(Holder(n, name, addresses.get(name)) for n, name in names.items())
         for stored in objects:
