@@ -154,7 +154,9 @@ def test_reordered_names_in_settings_need_a_confirmation(create_settings):
         return keep_state(worker, {"model": {"weights": weights}})
 
     old, new = create_settings(["a", "b", "c"]), create_settings(["b", "a", "c"])
-    with pytest.raises(MismatchError, match=r"tasks another order.*'model/weights'"):
+    with pytest.raises(
+        MismatchError, match=r"tasks another order or other values.*'model/weights'"
+    ):
         resume_job(train, old, new)
     resume_job(train, old, new, ["state"])
     resume_job(train, *(create_settings(names) for names in (["a", "b"], ["b", "a"])))

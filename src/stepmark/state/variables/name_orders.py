@@ -51,10 +51,10 @@ def check_name_orders(saved: NameOrders, initial: NameOrders, origins: Origins) 
             sequences = _list_sequences(origins.target.graph)
             paths = [origins.find_path(value) or "" for size, value in sequences if size == length]
             raise MismatchError(
-                f"the changed arguments or code give the {length} names of {name} another order, "
-                f"and state key {format_keys([*filter(None, paths)])} has as many items. They are "
-                "restored by index, so keep the earlier order. If they do not follow those names, "
-                f"add --allow-change {STATE_CHANGE}"
+                f"the changed arguments or code give the {length} names of {name} another order "
+                f"or other values, and state key {format_keys([*filter(None, paths)])} has as many "
+                "items. They are restored by index, so keep the earlier order. If they do not "
+                f"follow those names, add --allow-change {STATE_CHANGE}"
             )
 
 
