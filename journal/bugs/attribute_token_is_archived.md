@@ -13,7 +13,8 @@ wrong guess is refused by name and never lost silently.
 
 **Second fix.** If the job's own `state_dict` method omits a changed string attribute of 16 or more characters, it is named whatever its name.
 Its author has chosen what to save, and can return it or list it. Naming every changed string would refuse each job that keeps a phase's name, and a module's
-`state_dict` is inherited, so it shows no such choice.
+`state_dict` is inherited, so it shows no such choice. A tester of that fix, a model, showed that it refused an early stopper that keeps the path of its best model, so
+a path or file name is stored. Other long text, such as a generated sample, still needs a declaration: nothing tells it from a passphrase.
 
 **Left.** Under an ordinary name, a secret is still saved if it is in a module, in a container, or shorter than 16 characters. `self.ticket = fetch()` is a
 secret in one job and a position in another.

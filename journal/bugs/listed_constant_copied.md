@@ -18,7 +18,7 @@ Matching a whole constant by its digest would be sound, but hashes it at each sn
 **Second fix.** Naming every shared object would refuse `state["current"] = tasks[name]`. Instead a snapshot stores the object's position in the variable
 beside its contents. A restore takes the new process's object at that position if it is equal, and otherwise a copy, as before. It never writes to the constant, which
 was the fault of the first attempt. The index takes 16 bytes for each of at most 200,000 objects. A tester of that fix, a model, showed that it separated a linked
-dict from its `Counter` or array view that `state` also held. An object is now linked only if no other node shares a part of it.
+dict from its `Counter` or array view that `state` also held. An object is now linked only if none of its parts has an alias, which one pass over the nodes decides.
 
 **Test.** `tests/unit/state/test_shared_instances.py`, and `test_list_of_a_listed_constant_keeps_its_identity` in `test_known_issues.py`. The script's job is refused
 by name, which its harness accepts once it looks for `no checkpoint holds the value of`.

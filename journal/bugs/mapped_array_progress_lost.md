@@ -16,8 +16,9 @@ A prototype stored the whole file's digest at each snapshot, and refused a resum
 also one with `output[step] = 1` that is exact today, so it was dropped.
 
 **Second fix.** The first snapshot after a write names `counts<writes>`, and the job lists that name if it only assigns. The suffix keeps the check for `w+`,
-which listing the variable would turn off. A mapping that no step writes is not named, although `r+` is NumPy's default mode. An older file of over 16 MiB
-is compared by its modification time, which tmpfs does not update for a page that was first read. Nor is a file that gets other initial contents in each process covered.
+which listing the variable would turn off. A mapping that no step writes is not named, although `r+` is NumPy's default mode. Older files beyond 4 MiB in all
+are compared by their modification time, which tmpfs does not update for a page that was first read.
+The first limit was for each file, and a tester, a model, showed that it read a whole corpus of small shards at each snapshot. Nor is a file that gets other initial contents in each process covered.
 `test_repeated_step_adds_once_to_a_mapped_file` in `test_known_issues.py` shows it. A job that assigns its output to a mapping needs the new name.
 
 **Test.** The two `test_mapped_...` tests in `tests/unit/state/test_hidden_progress.py`. The script holds once its

@@ -158,3 +158,17 @@ def test_compiled_wrapper_outside_the_state_is_named_only_if_its_module_changes(
     check_job(train, int(is_saved), step_count=2)
     if not is_saved:
         assert list_lost_names(train, 1, kill_step=1) == ["compiled"]
+
+
+def test_snapshot_reads_only_a_few_of_many_older_mapped_shards(tmp_path, monkeypatch):
+    def map_shards():
+        return [np.memmap(path, np.uint8) for path in sorted(tmp_path.iterdir())]
+
+    for index in range(8):
+        (path := tmp_path / str(index)).write_bytes(b"a" * 100)
+        os.utime(path, (0, 0))
+    descriptors = []
+    monkeypatch.setattr(mapped_files, "SMALL_FILE_BYTES", 200)
+    monkeypatch.setattr(mapped_files, "_hash_blocks", lambda d: descriptors.append(d) or {})
+    LocalWorker(1, [9]).run_job(train_with_value, map_shards, lambda *_: None)
+    assert len(descriptors) == 2 * 2  # At the start and at the snapshot.

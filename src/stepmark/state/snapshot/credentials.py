@@ -16,6 +16,8 @@ _CREDENTIAL_NAME = re.compile(
 )
 _MINIMUM_TOKEN_LENGTH = 16
 """A shorter `token` is part of a text."""
+_PATH = re.compile(r"(?!.*[?@])(.*\.[a-z]\w{0,10}|(?=.*/)(?=.*[-_.]).*)")
+"""A file name, or a path. Base64 never has `/` with one of `-_.`, and a signed URL has `?`."""
 _MAXIMUM_FIELD_COUNT = 64
 """A larger dict holds data, such as a vocabulary, and not headers or options."""
 _MAXIMUM_VALUE_COUNT = 1024
@@ -34,9 +36,11 @@ def has_unsaved_credential(graph: Graph, name: object, value: object) -> bool:
 
 
 def is_omitted_text(graph: Graph, value: Any) -> bool:
-    """Whether it is as long as a credential, and no `state_dict` or key of the state has it."""
-    is_text = type(value) in (str, bytes) and len(value) >= _MINIMUM_TOKEN_LENGTH
-    return is_text and not _is_in_state(graph, value)
+    """Whether it may be a credential, and no `state_dict` or key of the state has it."""
+    if type(value) not in (str, bytes) or len(value) < _MINIMUM_TOKEN_LENGTH:
+        return False
+    is_path = type(value) is str and _PATH.fullmatch(value)
+    return not is_path and not _is_in_state(graph, value)
 
 
 def _list_credentials(graph: Graph, name: object, value: Any) -> Iterator[str | bytes]:

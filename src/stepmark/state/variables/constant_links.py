@@ -16,10 +16,8 @@ from stepmark.state.codec.instances import get_fields, is_plain_class
 from stepmark.state.snapshot.format import (
     Array,
     Link,
-    Node,
     Structure,
     list_child_indexes,
-    list_reachable,
 )
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.variables.digest import SCALAR_TYPES
@@ -58,38 +56,27 @@ class ConstantLinks:
 
 
 def find_linked_objects(structure: Structure, get_variable: Callable[[str], Any]) -> dict[int, Any]:
-    """Return them by node. Each replaces all its parts, so no other node may share one."""
+    """Return them by node. Each replaces all its parts, so none of those may have an alias."""
     if not structure.constant_links:
         return {}
     nodes, reader = structure.nodes, _PathReader()
-    use_counts = _count_uses(nodes)
+    use_counts = Counter(index for node in nodes for index in list_child_indexes(node))
+    region_counts = Counter(node.region for node in nodes if type(node) is Array)
     fixed_indexes = {*structure.origins, *(table.owner for table in structure.attributes)}
-
-    def is_separate(root_index: int) -> bool:
-        indexes = list_reachable(nodes, [(root_index,)])
-        inner_counts = _count_uses(map(nodes.__getitem__, indexes))
-        return (
-            fixed_indexes.isdisjoint(indexes)
-            and all(nodes[index].kind != "cycle" for index in indexes)
-            and all(count == use_counts[part] for part, count in inner_counts.items())
+    is_separate: list[bool] = []
+    for index, node in enumerate(nodes):  # Children precede their parents.
+        is_separate.append(
+            index not in fixed_indexes
+            and node.kind != "cycle"
+            and (type(node) is not Array or region_counts[node.region] == 1)
+            and all(is_separate[i] and use_counts[i] == 1 for i in list_child_indexes(node))
         )
-
     return {
         index: value
         for index, (name, path) in structure.constant_links.items()
-        if is_separate(index)
+        if is_separate[index]
         if (value := reader.follow_path(get_variable(name), path)) is not None
     }
-
-
-def _count_uses(nodes: Iterable[Node]) -> Counter[tuple[str, int]]:
-    """Count the references of `nodes` to each node and to each region."""
-    counts: Counter[tuple[str, int]] = Counter()
-    for node in nodes:
-        counts.update(("node", index) for index in list_child_indexes(node))
-        if type(node) is Array:
-            counts["region", node.region] += 1
-    return counts
 
 
 class _Index:

@@ -1,7 +1,7 @@
 """Finds the loop's writes to a mapped file, and whether a new process has undone them.
 
-Only a file that is small, or was written since this process started, is read, and its holes are
-skipped. The modification time shows a write to any other.
+The files that were written since this process started are read, without their holes, and so are a
+few small ones. The modification time shows a write to any other.
 """
 
 import contextlib
@@ -14,7 +14,8 @@ from pathlib import Path
 import xxhash
 
 BLOCK_BYTES = 1 << 20
-SMALL_FILE_BYTES = 16 << 20
+SMALL_FILE_BYTES = 4 << 20
+"""The total size of the older files that are read. tmpfs may not record a write to a mapping."""
 _WRITABLE_MAPPING = re.compile(rb"^(\w+)-(\w+) rw.s [^/\n]*(/(?!dev/|memfd:).*)", re.MULTILINE)
 _ZERO_BLOCK = bytes(BLOCK_BYTES)
 _START_TIME = time.time() - 1
@@ -45,6 +46,7 @@ class MappedFiles:
             addresses: By the name of a variable, an address in each mapping that it reaches.
         """
         lost_names, mappings = [], _list_mappings() if addresses else []
+        remaining_bytes = SMALL_FILE_BYTES
         for name, address_list in addresses.items():
             paths = (p for a in address_list for start, end, p in mappings if start <= a < end)
             for index, path in enumerate(dict.fromkeys(paths)):
@@ -56,7 +58,9 @@ class MappedFiles:
                         lost_names += [name] * (_hash_block(descriptor, offset) == digest)
                         continue
                     status = os.fstat(descriptor)
-                    if status.st_mtime >= _START_TIME or status.st_size <= SMALL_FILE_BYTES:
+                    is_new = status.st_mtime >= _START_TIME
+                    if is_new or status.st_size <= remaining_bytes:
+                        remaining_bytes -= 0 if is_new else status.st_size
                         self._baselines[key] = path, _hash_blocks(descriptor)
                     else:
                         self._modification_times[key] = path, status.st_mtime_ns
@@ -64,7 +68,7 @@ class MappedFiles:
 
     def compare_files(self) -> dict[str, float]:
         """Extend `writes`. Return the CPU time for each variable whose file is unchanged."""
-        seconds = {}
+        seconds: dict[str, float] = {}
         for key, (path, initial) in list(self._baselines.items()):
             start_time = time.thread_time()
             with _open_mapped_file(path) as descriptor:
@@ -74,11 +78,12 @@ class MappedFiles:
                 self.writes[key] = offset, initial.get(offset, 0)
                 del self._baselines[key]
             else:
-                seconds[key.rpartition("/")[0]] = time.thread_time() - start_time
+                name = key.rpartition("/")[0]
+                seconds[name] = seconds.get(name, 0) + time.thread_time() - start_time
         self.written_names.update(key.rpartition("/")[0] for key in self.writes)
         for key, (path, modification_time) in self._modification_times.items():
-            with _open_mapped_file(path) as descriptor:
-                if descriptor is not None and os.fstat(descriptor).st_mtime_ns != modification_time:
+            with contextlib.suppress(OSError):  # It has been unlinked.
+                if os.stat(path).st_mtime_ns != modification_time:
                     self.written_names.add(key.rpartition("/")[0])
         return seconds
 
