@@ -6,7 +6,7 @@
 
 **Cause.** The evacuation removed the signalled votes, but kept the lost zone's. Nothing checked the result.
 
-**Fix.** It removes the absent votes too, and the outcome waits for that. If a restart still needs a signalled vote, the outcome names the machine. See [the design](../repair-plan.md).
+**Fix.** If the others are still no such quorum, it removes the absent votes too, and the outcome waits for that. If a restart still needs a signalled vote, the outcome names the machine. See [the design](../repair-plan.md).
 
 **Cost.** An absent machine that returns must be admitted again.
 

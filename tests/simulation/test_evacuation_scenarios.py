@@ -330,6 +330,16 @@ def test_served_job_regains_its_parity_when_the_signalled_machines_return():
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 
+def test_ending_seven_serving_machines_one_by_one_keeps_five_voters():
+    cluster = start_machines(7, 2, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    for host in cluster.hosts[:2:-1]:
+        send_notice(cluster, host, reclaim_host=cluster.cut_power)
+        cluster.run_until(lambda host=host: not host.processes)
+    check_redundancy(cluster, cluster.checker.newest, 2)
+
+
 @pytest.mark.parametrize("gap_seconds", [0.0, LONG_WAIT_SECONDS])
 def test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity(gap_seconds):
     cluster = start_machines(5, 2, step_count=14)

@@ -247,8 +247,10 @@ class Drains:
         if storage_count < MINIMUM_VOTERS:  # One signalled node keeps its vote.
             kept.update(sorted(leaving.keys() & record.voters)[:1])
             lacks_quorum = not has_majority(record, remaining)
+        elif not record.get_members().isdisjoint(leaving):  # The absent votes may do no harm.
+            kept = record.get_members() - leaving.keys()
         if may_remove_votes and (lacks_quorum or not self._can_store(record, remaining)):
-            # The tolerance follows the voters. An absent voter would be needed for the restart.
+            # The tolerance follows the voters. An absent voter may be needed for the restart.
             removed = record.get_members() - kept
             plan = plan._replace(removed_nodes=frozenset(removed), needs_other_voters=lacks_quorum)
         return plan._replace(process_ids=plan.process_ids.union(leaving.values()))
