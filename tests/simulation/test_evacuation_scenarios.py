@@ -330,6 +330,20 @@ def test_served_job_regains_its_parity_when_the_signalled_machines_return():
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 
+@pytest.mark.parametrize("late_count", [1, 2])
+def test_no_serving_machine_is_released_as_needed_just_before_the_last_notices(late_count):
+    cluster = start_machines(7, 2, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    signal_hosts(cluster, cluster.hosts[late_count:])
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    assert not get_leader_status(cluster).released_launchers
+    signal_hosts(cluster, cluster.hosts[:late_count])
+    cluster.run_for(FAILURE_TIMEOUT / 4)
+    status = get_leader_status(cluster)
+    assert (len(status.released_launchers), status.needed_data_machines) == (7, ())
+
+
 def test_ending_seven_serving_machines_one_by_one_keeps_five_voters():
     cluster = start_machines(7, 2, step_count=14)
     cluster.run_to_end()

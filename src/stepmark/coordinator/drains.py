@@ -189,7 +189,14 @@ class Drains:
             return plan._replace(signalled_nodes=signalled, has_deadline=bool(signalled))
         if evacuation is None:
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
-            return plan._replace(must_stop=is_stopping or not is_ending, signalled_nodes=signalled)
+            # The last notices of a signal to all machines may be on their way.
+            is_recent = bool(operations.list_drains(now - self._context.config.failure_timeout))
+            is_partial = bool(signalled) and not signalled.issuperset(self._registry.storage)
+            return plan._replace(
+                must_stop=is_stopping or not is_ending,
+                signalled_nodes=signalled,
+                has_recent_notice=is_recent and is_partial and record.outcome is not None,
+            )
         config = self._context.config
         spread_seconds = NOTICE_SPREAD_HEARTBEATS * config.heartbeat_seconds
         if evacuation == "reduced":  # SIGTERM may be reaching all machines, one at a time.

@@ -44,7 +44,7 @@ class Evacuation:
         holders = signalled if is_data_needed else frozenset()
         self._needed_nodes = holders and holders & list_needed_nodes(record, storage)
         self._needed_voters = signalled and list_needed_voters(self._context, record, plan)
-        is_pending = plan.has_deadline and bool(self._needed_nodes or plan.has_recent_notice)
+        is_pending = plan.has_recent_notice or (plan.has_deadline and bool(self._needed_nodes))
         is_pending |= plan.needs_other_voters
         is_pending |= bool(
             signalled and (plan.has_deadline or self.is_waiting) and are_voters_changing
