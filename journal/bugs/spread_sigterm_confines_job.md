@@ -11,3 +11,7 @@
 **Cost.** A notice that leaves two machines must be 5 s longer. With a longer spread than that, the job still stops on those two.
 
 **Tests.** `test_sigterm_to_three_and_soon_to_all_five_machines_keeps_the_voters_and_the_parity` in `tests/simulation/test_evacuation_scenarios.py`.
+
+**Second fix.** The first waited for one failure timeout, and narrowed the manual's 15 s to that. The evacuation to two machines now waits for three, unless a
+voter is lost too. It costs 10 s of such a notice, so the simulator's deadline for two remaining machines rose by as much.
+`test_sigterm_to_the_last_two_machines_within_three_timeouts_costs_no_redundancy` fails without it.

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Iterable
 
-from stepmark.protocol.config import MINIMUM_VOTERS
+from stepmark.protocol.config import ABSENCE_TIMEOUTS, MINIMUM_VOTERS
 from stepmark.protocol.control import JobStatus
 from stepmark.quorum.record import ControlRecord, StoredObject
 from tests.simulation.event_loop import Host
@@ -93,7 +93,8 @@ class NoticeChecker:
     def observe_fault(self, detection_timeouts: int = DETECTION_TIMEOUTS) -> None:
         """A fault may undo the transfers so far."""
         cluster = self._cluster
-        timeout_count = detection_timeouts + SLACK_TIMEOUTS + self._leaves_two_machines()
+        timeout_count = detection_timeouts + SLACK_TIMEOUTS
+        timeout_count += ABSENCE_TIMEOUTS * self._leaves_two_machines()
         seconds = timeout_count * cluster.config.failure_timeout
         now, (transfer_seconds, round_count) = cluster.loop.now, self._estimate_transfer()
         round_trip_count = SLACK_ROUND_TRIPS + ROUND_TRIPS_PER_REWRITE * round_count

@@ -293,6 +293,16 @@ def test_second_wave_of_notices_leaves_two_machines_with_a_majority(waves, is_se
     assert "data" not in getattr(cluster.checker.newest.outcome, "message", "")
 
 
+def test_sigterm_to_the_last_two_machines_within_three_timeouts_costs_no_redundancy():
+    cluster = start_machines(5, 2, step_count=300)
+    for hosts in (cluster.hosts[2:], cluster.hosts[:2]):
+        for host in hosts:
+            cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+        cluster.run_for(2.5 * FAILURE_TIMEOUT)
+    record = cluster.checker.newest
+    assert record.outcome and (len(record.voters), record.membership.parity_count) == (5, 2)
+
+
 @pytest.mark.parametrize("lost_count", [1, 2])
 def test_evacuation_to_two_machines_does_not_wait_for_one_that_has_crashed(lost_count):
     cluster = start_machines(5, 2, step_count=300)

@@ -16,7 +16,7 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.scheduling.requirements import list_refusals
-from stepmark.protocol.config import MINIMUM_VOTERS, Role
+from stepmark.protocol.config import ABSENCE_TIMEOUTS, MINIMUM_VOTERS, Role
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
@@ -200,7 +200,8 @@ class Drains:
         config = self._context.config
         spread_seconds = NOTICE_SPREAD_HEARTBEATS * config.heartbeat_seconds
         if evacuation == "reduced":  # SIGTERM may be reaching all machines, one at a time.
-            spread_seconds = config.failure_timeout
+            has_loss = not self._registry.storage.keys() >= set(record.voters)
+            spread_seconds = config.failure_timeout * (1 if has_loss else ABSENCE_TIMEOUTS)
         recent = set(operations.list_drains(now - spread_seconds)).intersection(chosen)
         chosen = [drain for drain in chosen if drain not in recent]
         if self._may_leave_served_job(record, signalled):
