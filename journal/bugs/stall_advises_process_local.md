@@ -7,7 +7,8 @@ is listed on that advice is no longer checked.
 
 **Cause.** One sample of the thread's CPU time counted, and a guest charges steal time to the running thread.
 
-**Fix.** A variable, an attribute or a mapped file must be slow in three consecutive snapshots, and the warning gives the least time.
+**Fix.** A variable, an attribute or a mapped file must be slow in every snapshot, and in at least three. The warning gives the least time.
+The first fix took any three consecutive ones, and the script, whose stalls recur, failed again on a loaded machine.
 
 **Cost.** The advice comes two snapshots later.
 

@@ -130,11 +130,12 @@ def test_nested_generator_is_named_only_once_it_has_drawn_outside_the_state():
     assert list_lost_names(train, "unsaved") == ["loader<order>"]
 
 
-def test_one_stall_does_not_advise_a_declaration(monkeypatch, capsys):
+@pytest.mark.parametrize("stalled_steps", [(1, 4), range(1, 6)])
+def test_one_stall_does_not_advise_a_declaration(monkeypatch, capsys, stalled_steps):
     def train(worker):
         for step in worker.steps({}):
             readings = iter(range(1 << 30))
-            clock = readings.__next__ if step % 3 == 1 else float
+            clock = readings.__next__ if step in stalled_steps else float
             monkeypatch.setattr(time, "thread_time", clock)
 
     LocalWorker(6, [9]).run_job(train)

@@ -6,13 +6,20 @@ SAMPLE_COUNT = 3
 
 class SnapshotCosts:
     def __init__(self) -> None:
-        self._samples: dict[str, list[float]] = {}
+        self._samples: dict[str, tuple[int, float]] = {}
+        """By name, the number of snapshots that have timed it, and its least time."""
 
     def add_snapshot(self, seconds: dict[str, float]) -> dict[str, float]:
-        """Return the least CPU time of each name that was slow in SAMPLE_COUNT snapshots."""
-        self._samples = {
-            name: [*self._samples.get(name, ()), cost][-SAMPLE_COUNT:]
-            for name, cost in seconds.items()
-            if cost > EXPENSIVE_SECONDS
+        """Return the least CPU time of each name that was slow in all of SAMPLE_COUNT or more.
+
+        The advice is for constants, whose cost does not grow, so one fast sample rules it out.
+        """
+        for name, cost in seconds.items():
+            count, least = self._samples.get(name, (0, cost))
+            self._samples[name] = count + 1, min(least, cost)
+        return {
+            name: least
+            for name in seconds
+            for count, least in [self._samples[name]]
+            if count >= SAMPLE_COUNT and least > EXPENSIVE_SECONDS
         }
-        return {n: min(costs) for n, costs in self._samples.items() if len(costs) == SAMPLE_COUNT}
