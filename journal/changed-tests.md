@@ -699,7 +699,7 @@ Tests that only lost an expected-failure mark, or follow a signature or a mock, 
 | `test_3000_checkpoints...` | The record's bound is 2,502 bytes instead of 2,500. It had 2,499, and a 16th field of the index makes msgpack's map header 2 bytes longer. |
 | `test_repair_moves_away_from_a_spare...` | It first ends the spare's witness, because a reported `disk_error` now excludes the spare before its task can stall. |
 | The simulator's fencing check | It admits a write of a key that the node's accepted record lists in `open_rewrites`. |
-| The simulator's `notice_deadline`, which is new | **Weaker** than its first version: it no longer applies if an ended job keeps fewer than three machines, which is [open](bugs/ending_serving_machines_lowers_parity.md). The warning is still required. Where two machines remain, it allows 15 s instead of 10. |
+| The simulator's `notice_deadline`, which is new | **Weaker** than its first version: it no longer applies if an ended job keeps fewer than three machines, which is [open](bugs/ending_serving_machines_lowers_parity.md). The warning is still required. Where two machines remain, it allows 25 s instead of 10. |
 | The simulator's coordinators | One without a target keeps `accept_bare_majority`, as the real one does. |
 
 ### Coordinators, disks and connections
@@ -720,6 +720,7 @@ Tests that only lost an expected-failure mark, or follow a signature or a mock, 
 | `run_until_outcome`, and one assertion each in `test_resize_scenarios` and `test_checkpoint_scenarios` | The refusal of an interrupted job is in `outcome.refusal`, with the same texts. |
 | `test_refused_launch_after_a_rollback_fills_a_new_archive` | It asserted the bug. In `test_launch_without_a_commit_...`, the refusal writes nothing, and a launch that stops at once fills the archive. |
 | `test_changed_settings_are_refused_by_name` | It asserted `failed` after the refusals of a killed job, which was the bug. It expects `interrupted`, with the refusal in the message. |
+| The tests of refusals after a kill | They kill the job with no commit in flight, because the refused launch's election could complete that commit. |
 | `test_archive_conflicts` | `--from-step` with the same URL exits 2 instead of 1. |
 | `test_failed_export_leaves_no_manifest` | It requires the earlier export to be whole. |
 | Four interleavings in `test_archive_command` | They run with expired claims, and the same assertions. |
@@ -735,7 +736,6 @@ Tests that only lost an expected-failure mark, or follow a signature or a mock, 
 | `test_refused_checkpoint_resumes_once_its_variable_is_declared` | It changes bytes, which are still refused. |
 | `test_changed_schedule_replaces_a_positive_rate`, `test_reordered_layers_keep_their_values` | These expected failures now assert a refusal by name, and its remedy. |
 | Five tests of `test_stored_rules`, and three of changed schedules | They pass the option that their new refusal names, with the same assertions. |
-| `test_step_ignores_a_file_that_appears_among_older_files` | A new job refuses that file. The test covers a stored job, a later phase, and a dataset that was created before the loop. |
 | `test_program_that_a_step_has_rewritten...` | Only a generated program may be rewritten. |
 | `test_caller_may_hold_a_lock_that_the_read_of_another_loader_waits_for` | It expects the error that replaced the race. |
 | `test_whole_environment_may_be_copied` | It compares `RANK`, because a copy of `LOCAL_RANK` is no number. |

@@ -13,3 +13,5 @@ outcome.
 
 **Cost.** The earlier release needs that `--dir`: the same command still fails. A file system without hard links gets a copy. `pin` and `rollback`
 convert without a backup.
+
+**Open part.** `tests/known_bugs/operations/refused_upgrade_converts_run.py`, an expected failure, repeats the earlier release's unchanged command.

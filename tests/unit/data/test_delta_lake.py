@@ -1,5 +1,6 @@
 """A Parquet directory that has the log of a Delta Lake, Hudi or Iceberg table."""
 
+import contextlib
 import json
 
 import pyarrow as pa
@@ -65,3 +66,13 @@ def test_pattern_in_another_kind_of_table_is_refused(tmp_path, log, table):
             read_values(ParquetDataset(paths), tmp_path / "cache")
         paths = [shard]
     assert read_values(ParquetDataset(paths), tmp_path / "cache") == [{"id": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="table_logs_ignored")
+def test_row_that_an_inline_deletion_vector_deletes_is_not_read(tmp_path, root):
+    vector = {"storageType": "i", "pathOrInlineDv": "", "sizeInBytes": 34, "cardinality": 1}
+    commit = {"add": {"path": "day=1/new.parquet", "dataChange": True, "deletionVector": vector}}
+    (tmp_path / f"table/_delta_log/{3:020}.json").write_text(json.dumps(commit))
+    with contextlib.suppress(DataError):
+        dataset = ParquetDataset([f"{root}/table/day=1/new.parquet"])
+        assert read_values(dataset, tmp_path / "cache") == []

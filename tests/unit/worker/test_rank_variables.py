@@ -104,3 +104,11 @@ def test_another_program_cannot_read_a_forbidden_local_rank(run_on_many_machines
     for environment in (None, os.environ.copy()):
         value = subprocess.check_output(["printenv", "LOCAL_RANK"], env=environment)
         assert value == b"needs --accept-global-local-rank\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="local_rank_zero_on_one_machine")
+def test_shell_guard_runs_on_the_only_rank_of_a_machine_or_fails(run_on_many_machines):
+    set_rank(1, is_distributed=True)
+    script = 'if [ "$LOCAL_RANK" = 0 ]; then echo prepared; fi'
+    result = subprocess.run(["sh", "-c", script], capture_output=True)
+    assert result.returncode or result.stdout == b"prepared\n"

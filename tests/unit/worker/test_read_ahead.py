@@ -109,3 +109,8 @@ def test_range_without_a_meaningful_end_has_a_step_count_and_a_duration():
     source = RangeSource(range(5, 10**19))
     assert source.get_step_count() > 10**18 and source.fetch_batch() == 5
     assert format_duration(0.1 * sys.maxsize) == str(timedelta(timedelta.max.days))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="collected_range")
+def test_steps_that_a_comprehension_with_a_call_collects_are_refused():
+    assert is_refused(lambda steps: [str(step) for step in steps])
