@@ -163,6 +163,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | File | Subject |
 |---|---|
 | [simulation.md](simulation.md) | The simulator and the bugs that it found |
+| [notice-simulation.md](notice-simulation.md) | Bandwidth and deadlines in the simulator; what they found; the time of repairs |
 | [programs.md](programs.md) | Testing resumes with many programs |
 | [audit.md](audit.md) | Audits of the promises |
 | [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
