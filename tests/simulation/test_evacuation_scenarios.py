@@ -293,6 +293,20 @@ def test_second_wave_of_notices_leaves_two_machines_with_a_majority(waves, is_se
     assert "data" not in getattr(cluster.checker.newest.outcome, "message", "")
 
 
+def test_sigterm_that_reaches_the_machines_with_agents_first_removes_no_vote():
+    cluster = start_machines(5, 2, step_count=300)
+    for host in cluster.hosts[2:]:
+        host.runs_workers = False
+        cluster.crash_node(host.processes["agent"])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    for hosts in (cluster.hosts[:2], cluster.hosts[2:]):
+        for host in hosts:
+            cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+        cluster.run_for(2.5 * FAILURE_TIMEOUT)
+        assert len(cluster.checker.newest.voters) == 5
+    assert cluster.checker.newest.outcome
+
+
 def test_sigterm_to_the_last_two_machines_within_three_timeouts_costs_no_redundancy():
     cluster = start_machines(5, 2, step_count=300)
     for hosts in (cluster.hosts[2:], cluster.hosts[:2]):

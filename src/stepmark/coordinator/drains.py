@@ -199,8 +199,8 @@ class Drains:
             )
         config = self._context.config
         spread_seconds = NOTICE_SPREAD_HEARTBEATS * config.heartbeat_seconds
+        has_loss = not self._registry.storage.keys() >= set(record.voters)
         if evacuation == "reduced":  # SIGTERM may be reaching all machines, one at a time.
-            has_loss = not self._registry.storage.keys() >= set(record.voters)
             spread_seconds = config.failure_timeout * (1 if has_loss else ABSENCE_TIMEOUTS)
         recent = set(operations.list_drains(now - spread_seconds)).intersection(chosen)
         chosen = [drain for drain in chosen if drain not in recent]
@@ -213,6 +213,11 @@ class Drains:
         ):
             plan = self._create_plan(record, chosen)
         else:
+            # The votes can wait for the rest of a SIGTERM to all machines.
+            if not (has_loss or is_stopping) and self._survives_loss(record, signalled):
+                start_time = now - ABSENCE_TIMEOUTS * config.failure_timeout
+                recent |= set(operations.list_drains(start_time)).intersection(chosen)
+                chosen = [drain for drain in chosen if drain not in recent]
             plan = self._create_evacuation_plan(record, chosen, may_remove_votes=not recent)
             plan = plan._replace(must_stop=is_stopping or not is_ending)
         return plan._replace(
@@ -229,9 +234,13 @@ class Drains:
         is_served = any(not r.info.has_target for r in self._registry.repair_agents.values())
         if not (record.outcome and is_served and self.plan.process_ids.isdisjoint(leaving)):
             return False
+        return self._survives_loss(record, signalled)
+
+    def _survives_loss(self, record: ControlRecord, signalled: Set[int]) -> bool:
+        """Whether the other nodes have a majority and every object."""
         remaining = {
             node
-            for node, report in nodes.items()
+            for node, report in self._registry.storage.items()
             if node not in signalled
             and report.disk_is_healthy
             and not (report.missing_keys or report.unreadable_keys)

@@ -134,6 +134,19 @@ def test_files_may_move_and_the_loop_may_write_one_that_the_dataset_names(save_f
     assert Run({"dataset": dataset}, 5, run.snapshot).read_until(6)[0][0] == [10, 11]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="torch_loader_accepts_changed_data"
+)
+def test_change_of_a_file_that_no_variable_names_is_refused(save_file):
+    class DirectoryRecords(Records):
+        def __getitem__(self, index):
+            return int(np.load(self.values / "ids.npy")[index])
+
+    snapshot = take_snapshot_at({"dataset": DirectoryRecords(save_file(IDS).parent)}, 5)
+    with pytest.raises(MismatchError):
+        Run({"dataset": DirectoryRecords(save_file(EDITED_IDS).parent)}, 5, snapshot).read_until(6)
+
+
 def test_file_that_each_setup_writes_may_differ(tmp_path):
     def create_options(text):
         (tmp_path / "log").write_text(text)

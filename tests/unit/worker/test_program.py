@@ -361,3 +361,12 @@ def test_edit_of_another_programs_file_during_the_run_is_refused(tmp_path):
     project = Project(tmp_path, body)
     project.write("job/script.py", "RATE = 1")
     assert "script.py has changed" in project.run() + project.run()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="generated_program_fails_recovery")
+def test_program_that_is_edited_before_its_first_run_is_compared(tmp_path):
+    edit = "if IS_FIRST_RUN: time.sleep(0.05); os.system('echo RATE = 2 > job/script.py')"
+    project = Project(tmp_path, f"import os, subprocess, time\nrestore()\n{edit}\n{RUN_SCRIPT}")
+    project.run()
+    project.write("job/script.py", "RATE = 3")
+    assert "script.py has changed" in project.run()
