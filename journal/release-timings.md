@@ -74,3 +74,15 @@ Against `baseline`:
 - All 8 storage nodes write to one disk. In 9 runs the longest L is 7 s or more, against a checkpoint interval of about 6 s.
   The fault repeats 12 to 36 steps, so the command's time says little about the code.
 - One machine never gates its uploads, and the command has no lost machine, notice or resize.
+
+## The first fixes after 0.5.0
+
+`stepmark bench --steps 12 --cores-per-worker 2` (8 ranks of 400 MB, no fault) ran alternately on one otherwise idle 32-core VM. Its host delayed the cores by 0 to 81 s in a run.
+
+| Measured | 0.5.0 | After the fixes |
+|---|---|---|
+| The whole command, s | 44.2, 44.1, and over 55 (ended by a timeout) | 47.4, 47.9, 45.3 |
+| `commit_latency.finish_seconds` | 6.2, 3.9 | 7.8, 6.9, 6.6 |
+
+Every finished run had the model's output. The fixes may cost about 3 s at a job's end, but these runs are too few and too noisy to show that, and the cause was not sought.
+They give no figure for a step or a recovery.
