@@ -754,3 +754,8 @@ Tests that only lost an expected-failure mark, or follow a signature or a mock, 
 
 `tests/known_bugs` runs each script in its own namespaces, and skips it where none can be created. A script with the tag `timing` may pass.
 The three earlier scripts are still strict.
+
+`test_sender_in_its_guard_keeps_few_chunks_in_transit` failed once in five loaded runs. It counted a stream that still awaited its first credit as a chunk in
+transit, and now counts only streams that have sent one. Its limit is unchanged, and the change had no second reader.
+Another unit test failed once on Python 3.14 while `tests/known_bugs` ran beside it. That run was ended before it named the test, which by its position was in
+`tests/unit/parts` or `tests/unit/quorum`. The cause is unknown. The two sets of tests now run one after the other.

@@ -230,7 +230,8 @@ def test_sender_in_its_guard_keeps_few_chunks_in_transit(upload, monkeypatch):
     send_chunk, counts = gated_sender.GatedSender._send_chunk, []
 
     def send_counted_chunk(sender, stream, is_free):
-        counts.append(1 + sum(s.sent_bytes > s.granted_bytes - CREDIT_BYTES for s in sender._sizes))
+        streams = [s for s in sender._sizes if s.sent_bytes]  # Others may lack their first credit.
+        counts.append(1 + sum(s.sent_bytes > s.granted_bytes - CREDIT_BYTES for s in streams))
         send_chunk(sender, stream, is_free)
 
     monkeypatch.setattr(gated_sender.GatedSender, "_send_chunk", send_counted_chunk)
