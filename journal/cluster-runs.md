@@ -24,3 +24,11 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | The preemptible fleet again, the peer, and ten machines, on 146 | 262, of which about 25 were idle groups | [preemptible-fleet.md](preemptible-fleet.md#the-second-run), [comparison-64.md](comparison-64.md#on-contended-hosts-for-050) |
 | The main job with 480 ranks, because 537 machines were not available | 450 | [performance.md](../docs/performance.md#480-workers) |
 | 0.5.0 against 0.4.0, on 136 machines | 79 | [comparison-64.md](comparison-64.md#050-against-040) |
+
+## After 0.5.0
+
+| Question | Why one machine cannot answer it | Smallest cluster | Planned core-hours |
+|---|---|---|---|
+| Do the scripts work? | They use the machines' names and counters. | 7 two-core machines | 3 |
+| What does each change to commits, recoveries, repairs and the choice of upload mode gain against 0.5.0 on the same machines? What does it cost with uneven states of gigabytes on ten? | The tails come from stolen CPU time and from bytes on the wire. | 68 and 11 two-core machines | 120 |
+| Where does the main job's time go now, and does it survive the faults at its limits? | The last of 512 machines sets each phase. | 538 two-core machines, or the most available | 390 |

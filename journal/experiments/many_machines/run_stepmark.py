@@ -11,6 +11,8 @@ lose-machine kills the launcher and its nodes, and destroy-machine also empties 
 silence-machine stops them 15 s earlier, which counts as a pause because the kernel still answers.
 For a silent machine, partition it from outside and use report_run.py --outside-faults. notice sends
 SIGTERM, and destroys the machine when its launcher exits or after 30 s. Each machine starts again.
+kill-all and notice-all strike every machine and keep its disk. They and kill-leader need
+--origin-time, because a spare learns of --origin-step seconds late.
 """
 
 import argparse
@@ -32,8 +34,8 @@ from stepmark.bench import timing
 from stepmark.bench.pinning import list_children  # The tag `baseline` has it only there.
 
 KINDS = ("kill-worker", "kill-agent", "lose-machine", "pause", "kill-leader", "kill-all")
-KINDS += ("destroy-machine", "silence-machine", "notice")
-KIND_WEIGHTS = (3, 3, 2, 0, 0, 0, 0, 0, 0)
+KINDS += ("destroy-machine", "silence-machine", "notice", "notice-all")
+KIND_WEIGHTS = (3, 3, 2, 0, 0, 0, 0, 0, 0, 0)
 PAUSE_SECONDS = 40
 OUTAGE_SECONDS = 10
 SILENCE_SECONDS = 15
@@ -42,7 +44,9 @@ ERASING_KINDS = ("destroy-machine", "silence-machine", "notice")
 MACHINE_KINDS = ("lose-machine", *ERASING_KINDS)
 RECENT_STEP_SECONDS = 5
 DEFERRAL_SECONDS = 30
-ORIGIN_SKEW_SECONDS = 3
+RESTART_SECONDS = 3
+ORIGIN_SKEW_SECONDS = 8
+"""How late a spare's log may show --origin-step."""
 POLL_SECONDS = 0.2
 STEPMARK = (sys.executable, "-m", "stepmark")
 
@@ -105,6 +109,7 @@ class Machine:
         self.start_launcher()
 
     def start_launcher(self):
+        self.read_new_entries()
         self.rank = self.worker_pid = None
         environment = os.environ | {timing.DIRECTORY_VARIABLE: str(self.results)}
         with (self.results / "log").open("ab") as log:
@@ -156,29 +161,41 @@ class Machine:
                         os.killpg(pid, signal.SIGKILL)
 
     def restart_with_all_machines(self):
-        """It needs --origin-time. R counts from the new start."""
-        start_time = time.time() + ORIGIN_SKEW_SECONDS
+        """R counts from the new start."""
+        start_time = time.time() + RESTART_SECONDS
         self.kill_launcher()
         time.sleep(max(0, start_time - time.time()))
         if self.rank == 0:
             timing.append_entry(self.results, timing.Fault("kill-all", time.time()))
         self.start_launcher()
 
-    def inject_fault(self, kind, rank):
-        if time.time() < self.assignment_time + ORIGIN_SKEW_SECONDS:
-            return  # The rank's previous machine may have had this fault.
-        self.strike_rank(kind, rank)
+    def stop_with_all_machines(self):
+        """No machine starts again before the notice has ended for all."""
+        start_time = time.time() + NOTICE_SECONDS + RESTART_SECONDS
+        if self.rank == 0:
+            timing.append_entry(self.results, timing.Fault("notice-all", time.time()))
+        self.serve_notice(self.rank)
+        self.kill_launcher()
+        time.sleep(max(0, start_time - time.time()))
+        self.start_launcher()
+
+    def serve_notice(self, rank):
+        start_time = time.time()
+        self.launcher.terminate()
+        try:
+            self.launcher.wait(NOTICE_SECONDS)
+        except subprocess.TimeoutExpired:
+            timing.append_entry(self.results, timing.Fault("notice-expired", time.time(), rank))
+        entry = {"start": start_time, "end": time.time(), "exit_code": self.launcher.returncode}
+        with (self.results / "notices.jsonl").open("a") as file:
+            print(json.dumps(entry), file=file)
 
     def replace_machine(self, kind, rank):
         if kind == "silence-machine":
             self.signal_nodes(signal.SIGSTOP)
             time.sleep(SILENCE_SECONDS)
         elif kind == "notice":
-            self.launcher.terminate()
-            try:
-                self.launcher.wait(NOTICE_SECONDS)
-            except subprocess.TimeoutExpired:
-                timing.append_entry(self.results, timing.Fault("notice-expired", time.time(), rank))
+            self.serve_notice(rank)
         self.kill_launcher()
         if kind in self.erasing_kinds:
             directory = Path(self.command[self.command.index("--dir") + 1])
@@ -257,18 +274,23 @@ def main():
             if exact_time := machine.step_end_times.get(arguments.origin_step - 1):
                 origin = arguments.origin_time or min(exact_time, origin or exact_time)
             if origin and schedule and time.time() >= origin + schedule[0][0]:
-                _, kind, ranks = schedule.pop(0)
+                seconds, kind, ranks = schedule.pop(0)
+                skew_seconds = 0 if arguments.origin_time else ORIGIN_SKEW_SECONDS
                 if kind == "kill-leader":
                     machine.kill_leader(arguments.dir)
                 elif kind == "kill-all":
                     machine.restart_with_all_machines()
+                elif kind == "notice-all":
+                    machine.stop_with_all_machines()
+                elif machine.assignment_time > origin + seconds - skew_seconds:
+                    pass  # The rank's previous machine may have had this fault.
                 elif machine.rank in ranks and len(ranks) > 1 and kind in MACHINE_KINDS:
                     # Another machine's loss may already have ended this one's worker.
                     if machine.find_agent() or machine.has_stepped_recently():
                         timing.append_entry(results, timing.Fault(kind, time.time(), machine.rank))
                         machine.replace_machine(kind, machine.rank)
                 elif machine.rank in ranks:
-                    machine.inject_fault(kind, machine.rank)
+                    machine.strike_rank(kind, machine.rank)
         (results / "memory.json").write_text(json.dumps(used_megabytes))
         end_time = time.monotonic() + arguments.linger_seconds
         if arguments.read_output:
