@@ -79,6 +79,7 @@ class AgentMachine:
         self.upload_fraction = 0.0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
+        self.steal_fraction = 0.0
         self.memory: MemoryReport | None = None
         self.snapshot_disk_error = ""
         self.file_list_requests: tuple[FileListRequest, ...] = ()
@@ -443,6 +444,7 @@ class AgentMachine:
             local_snapshots=buffers.list_local_snapshots(),
             rewrite=self._rewrite.result,
             idle_seconds=self.idle_seconds,
+            steal_fraction=self.steal_fraction,
             step_times=self._steps.times,
             store_error=self._store_error,
             archive_result=self._archive.result,

@@ -33,6 +33,7 @@ from stepmark.agent.memory_manager import MemoryManager
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.prestart import PrestartPolicy
 from stepmark.agent.prestart_memory import PrestartMemory
+from stepmark.agent.steal_time import StealAverage
 from stepmark.agent.transfers import Transfers, create_transfer
 from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.errors import CorruptionError
@@ -88,6 +89,7 @@ class AgentNode:
         }
         self._running: dict[str, Transfer] = {}
         self._cpu = CpuActivity()
+        self._steal = StealAverage()
         self._memory = MemoryManager(
             config,
             self._machine,
@@ -138,6 +140,7 @@ class AgentNode:
             self._machine.rewrite_progress = rewrite.total_bytes
         now, pid = time.monotonic(), self._workers.worker.process.pid
         self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
+        self._machine.steal_fraction = self._steal.measure_fraction(now)
         self._memory.update_machine(progress)
         self._execute_actions(self._machine.handle_tick(now, progress))
 

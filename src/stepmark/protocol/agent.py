@@ -410,6 +410,8 @@ class AgentReport(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     rewrite: RewriteResult | None = None
     idle_seconds: float = math.inf
     """The time since the worker or its descendants last used a CPU."""
+    steal_fraction: float = 0.0
+    """The share of the machine's CPU time that its hypervisor has withheld in the last 30 s."""
     step_times: StepTimes | None = None
     store_error: str = ""
     archive_result: ArchiveResult | None = None

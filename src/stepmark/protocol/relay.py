@@ -43,6 +43,7 @@ class AgentSample(Struct, frozen=True, array_like=True, gc=False):
     transferred_bytes: int
     archive_progress: int
     rewrite_progress: int
+    steal_fraction: float
 
 
 _HEARTBEAT_FIELDS = frozenset(("counter", *AgentSample.__struct_fields__))
@@ -126,6 +127,7 @@ def apply_update(base: ProcessReport, update: ReportUpdate) -> ProcessReport:
         transferred_bytes=sample.transferred_bytes,
         archive_progress=sample.archive_progress,
         rewrite_progress=sample.rewrite_progress,
+        steal_fraction=sample.steal_fraction,
     )
     return replace(report, **update.changed_fields) if update.changed_fields else report
 
