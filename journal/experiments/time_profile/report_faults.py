@@ -70,8 +70,8 @@ def print_faults(run, directory, periods):
 
 def print_awaited_commits(run):
     for event in run.events:
-        if event["event"] == "commit" and (event["held"] or event["on_demand"]):
-            kind = "in a recovery" if event["on_demand"] else "held"
+        if event["event"] == "commit" and (event["held"] or event.get("on_demand")):
+            kind = "in a recovery" if event.get("on_demand") else "held"
             print(
                 f"{event['time'] - run.origin:.0f} s, commit of step {event['step']}, {kind}: {event['commit_latency_seconds']:.1f} s"
             )
