@@ -409,6 +409,30 @@ def test_wrappers_are_named_by_type(wrap_batches, expected_names):
     assert list_lost_names(train) == expected_names
 
 
+def test_constant_is_not_named_after_a_wrapper_was_freed():
+    """From Python 3.14 on, the tuple that a digest creates for a slice has the size of `islice`."""
+
+    def train(worker):
+        bounds, batches = [slice(index, None) for index in range(30_000)], worker.steps({})
+        for _ in itertools.chain(list(itertools.islice(batches, 1)), batches):
+            pass
+        return bounds
+
+    assert list_lost_names(train, kill_step=2) == ["islice"]
+
+
+def test_object_with_the_id_of_a_freed_wrapper_is_checked():
+    def train(worker):
+        batches = worker.steps({})
+        source = Prefetcher(batches)
+        next(source)
+        source.__class__ = Meter  # Like a new object at the same address, with any allocator.
+        for _ in batches:
+            source.total += 1
+
+    assert list_lost_names(train) == ["Prefetcher", "source"]
+
+
 def test_variable_that_is_set_from_the_restored_state_is_named():
     def train(worker):
         state, start, meter = {"step": 0}, 0, Meter(0)

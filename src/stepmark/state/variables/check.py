@@ -73,7 +73,7 @@ class VariableCheck:
         self._is_job_module, self._is_released = is_job_module, is_released
         self._list_verified_objects = list_verified_objects
         self.scopes = Scopes(is_job_module, is_released)
-        self._wrapper_ids: set[int] = set()
+        self._wrapper_types: dict[int, type] = {}
         self._wrapper_keys: set[tuple[object, str]] = set()
         self._final_ids: dict[tuple[object, str], int] = {}
         self._exempt_indexes: dict[int, int] = {}
@@ -111,7 +111,8 @@ class VariableCheck:
         """
         is_unchecked = self._declarations.covers_all
         wrappers = [] if batches is None or is_unchecked else find_wrappers(batches)
-        self._wrapper_ids = set(map(id, wrappers))
+        # A reference would delay the `finally` block of a generator that the job has dropped.
+        self._wrapper_types = {id(wrapper): type(wrapper) for wrapper in wrappers}
         self._environment = EnvironmentCheck()
         self.report_names([*list_names(wrappers), *self._list_loader_names(graph)])
         if batches is not None and not self._is_released:
@@ -185,7 +186,7 @@ class VariableCheck:
 
         They are listed, or reach the loop's iterators, whose ids other objects may now get.
         """
-        self._wrapper_ids = set()
+        self._wrapper_types = {}
         self._final_ids = {
             key: id(value)
             for key, name, value in self.scopes.list_variables()
@@ -255,7 +256,7 @@ class VariableCheck:
     ) -> None:
         key, name, value = variable
         digests = [reader.compute_digest(value)]
-        if not self._wrapper_ids.isdisjoint(reader.reached_exempt_ids):
+        if not self._wrapper_types.keys().isdisjoint(reader.reached_exempt_ids):
             self._wrapper_keys.add(key)
         stored_digest = reader.compute_stored_digest(value, digests[0])
         if reader.has_state_data:
@@ -276,13 +277,13 @@ class VariableCheck:
 
     def _create_reader(self, graph: Graph, skipped: Iterable[object] = ()) -> VariableReader:
         exempt_objects = [*list_global_generators(), *self._list_verified_objects(), *skipped]
-        exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
+        exempt_types = self._wrapper_types | {id(value): type(value) for value in exempt_objects}
         digester = (Digester if self._is_released else VariableDigester)(self._is_job_module)
         if isinstance(digester, VariableDigester):
             digester.reads_positions = self._rules_version >= 5
         immutable_indexes = [] if self._is_released else list_immutable_indexes(graph)
         objects = StateObjects(graph, self._origins, immutable_indexes)
-        return VariableReader(digester, self.scopes, objects, exempt_ids, self._exempt_indexes)
+        return VariableReader(digester, self.scopes, objects, exempt_types, self._exempt_indexes)
 
     def _list_variables(self, reader: VariableReader) -> Iterator[Variable]:
         for origin, value in reader.state_objects.list_unsaved_objects():

@@ -20,15 +20,21 @@ class VariableReader:
         digester: Digester,
         scopes: Scopes,
         state_objects: StateObjects,
-        exempt_ids: set[int],
+        exempt_types: dict[int, type],
         exempt_indexes: dict[int, int],
     ) -> None:
-        """`exempt_indexes` numbers the exempt objects, so that rebinding one to another counts."""
+        """Both dicts have the ids of the exempt objects as keys.
+
+        Args:
+            exempt_types: An exempt iterator may have been freed. Any object can then get its id,
+                also a temporary one that a digest creates.
+            exempt_indexes: Numbers them, so that rebinding one to another counts.
+        """
         self._exempt_indexes = exempt_indexes
         self._local_cell_ids: set[int] = set()
         self.state_objects = state_objects
         self.digester = digester
-        self._scopes, self._exempt_ids = scopes, exempt_ids
+        self._scopes, self._exempt_types = scopes, exempt_types
         self.has_state_data = False
         """Whether the value of the last `compute_digest` reaches data of the state."""
         self.reached_exempt_ids: set[int] = set()
@@ -37,7 +43,7 @@ class VariableReader:
         """Assign it before the first digest."""
 
     def is_read(self, value: object) -> bool:
-        return id(value) not in self._exempt_ids and value not in self.state_objects
+        return not self._is_exempt(value) and value not in self.state_objects
 
     def compute_digest(self, value: object) -> int | None:
         """Return None if a change cannot be ruled out."""
@@ -84,10 +90,13 @@ class VariableReader:
     def _known_ids(self) -> set[int]:
         """Instances become scopes before the first digest."""
         state_ids = self.state_objects.list_ids(), self.finished_objects.list_ids()
-        return self._exempt_ids.union(self._scopes.list_ids(), *state_ids)
+        return set(self._exempt_types).union(self._scopes.list_ids(), *state_ids)
+
+    def _is_exempt(self, value: object) -> bool:
+        return self._exempt_types.get(id(value)) is type(value)
 
     def _identify_object(self, value: object) -> object:
-        if id(value) in self._exempt_ids:
+        if self._is_exempt(value):
             self.reached_exempt_ids.add(id(value))
             return self._exempt_indexes.setdefault(id(value), len(self._exempt_indexes))
         if id(value) in self._local_cell_ids:

@@ -1,0 +1,19 @@
+Status: fixed
+
+# The id of a freed iterator exempts another object
+
+**Found by** CI, on Python 3.14. `test_changed_variables_are_named[peek_at_the_first_batch]` failed once, and named six unchanged variables.
+
+**Cause.** The iterators that wrap the batches are exempt from digests by their ids. Nothing keeps them alive, and a job that reads its
+first batch through `islice` frees that one at once. The next object at its address was then exempt. On 3.14, a slice's `__reduce__` returns
+a tuple of the same size, and code objects hold slices as constants. If that temporary tuple got the address, the digest of an unchanged
+function or list changed, and a correct job could not resume. It depended on the allocator's free lists, and so on the earlier tests.
+A constant list of 10,000 slices showed it in each run on 3.14 and 3.15. On any version, a new object at that address could hide its changes.
+
+**Fix.** An object is exempt only if it also has the wrapper's type. A strong reference was rejected, because it would delay the `finally`
+block of a generator that the job drops, and most built-in iterators allow no weak reference.
+
+**Remaining.** A variable that holds a wrapper, and is rebound to a new iterator of the same type at the same address, counts as
+unchanged. The job has then listed that type in `process_local`, or it is a progress bar.
+
+**Tests.** `test_constant_is_not_named_after_a_wrapper_was_freed` and `test_object_with_the_id_of_a_freed_wrapper_is_checked`.
