@@ -199,7 +199,7 @@ def install_storage_probes(node_name):
         return f"{node_id:x}/{get_fragment_path(Path(), fragment).name}"
 
     @observe_method(FragmentVerifier, "_verify_batch")
-    def log_confirmation(has_ended, verifier, _request, fragments, check_data):
+    def log_confirmation(has_ended, verifier, _generation, fragments, check_data):
         machine = verifier._machine
         inventory, node_id = machine.inventory - machine.unreadable, machine.acceptor.state.node_id
         names = [format_fragment(f, node_id) for f in fragments if f in inventory]

@@ -87,6 +87,8 @@ class AgentNode:
             task: ThreadPoolExecutor(1)
             for task in ("seal", "upload", "restore", "rewrite", "archive", "eviction")
         }
+        self._awaited_executor = ThreadPoolExecutor(1)
+        """For an upload that the job waits for. It precedes the fragments that the machine gets."""
         self._running: dict[str, Transfer] = {}
         self._cpu = CpuActivity()
         self._steal = StealAverage()
@@ -100,6 +102,7 @@ class AgentNode:
         )
         self._gate = Gate(config.gate)
         self._gate.open()
+        self._gate.set_unsent_fraction(0.0)
         self._may_gate = config.gate and config.job.upload_bytes_per_second is None
         self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
         self._uplink = Uplink(config, tasks, self._handle_event)
@@ -211,6 +214,7 @@ class AgentNode:
                     size = os.pwrite(self._index_descriptor, encode_envelope(action), 0)
                     os.ftruncate(self._index_descriptor, size)
                 case StartSeal():
+                    self._gate.set_unsent_fraction(float(action.snapshot.held))
                     self._start_task(
                         "seal", partial(transfers.seal_snapshot, action), machine.handle_upload_done
                     )
@@ -220,9 +224,12 @@ class AgentNode:
                 case StartUpload():
                     if machine.directive.local_snapshot:  # The last worker's pages would idle.
                         self._reserve_state_memory(action.snapshot.part_size)
-                    work = partial(transfers.upload_part, action)
                     self._start_task(
-                        "upload", work, machine.handle_upload_done, *self._plan_upload(action)
+                        "upload",
+                        partial(transfers.upload_part, action),
+                        machine.handle_upload_done,
+                        *self._plan_upload(action),
+                        is_awaited=action.snapshot.held,
                     )
                 case StartSave() | StartRelease():
                     eviction = partial(transfers.evict_buffer, action)
@@ -289,10 +296,13 @@ class AgentNode:
         finish: Callable[[float, ResultT], list[AgentAction]],
         bytes_per_second: float | None = None,
         gating: Gating | None = None,
+        is_awaited: bool = False,
     ) -> None:
         transfer = create_transfer(self._machine.directive, bytes_per_second, gating)
+        transfer.is_awaited, transfer.gate = is_awaited, self._gate
         self._running[task] = transfer
-        future = self._loop.run_in_executor(self._executors[task], work, transfer)
+        executor = self._awaited_executor if is_awaited else self._executors[task]
+        future = self._loop.run_in_executor(executor, work, transfer)
 
         async def wait_for_result() -> None:
             result = await future

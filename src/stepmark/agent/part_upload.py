@@ -2,9 +2,13 @@
 
 import zlib
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from stepmark.agent.actions import StartUpload
+from stepmark.parts.awaited_sender import MIN_SHARE_BYTES
 from stepmark.parts.blocks import (
     BLOCK_BYTES,
     BlockView,
@@ -38,6 +42,22 @@ class PartUpload:
 
     def prepare_part(self, output: memoryview) -> PreparedPart:
         """Raises TransferError, or CorruptionError if a byte that it uses is not as sealed."""
+        transfer = self.transfer
+        if not (transfer.is_awaited and 0 < len(output) < MIN_SHARE_BYTES < len(self.part)):
+            return self._store_objects(output)
+        # A small output takes only round trips and syncs, which the part's bytes can hide.
+        second = Transfer(transfer.job_id, is_awaited=True, cancelled=transfer.cancelled)
+        with ThreadPoolExecutor(1) as executor:
+            segment = executor.submit(self._store_output, output, second)
+            prepared = self._store_objects(output[:0])
+        return replace(
+            prepared,
+            output=segment.result(),
+            sent_bytes=prepared.sent_bytes + second.remote_bytes,
+            stored_bytes=prepared.stored_bytes + second.total_bytes,
+        )
+
+    def _store_objects(self, output: memoryview) -> PreparedPart:
         action, snapshot = self.action, self.action.snapshot
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
         references, shared_digests, own_shares = [], [], []
@@ -63,9 +83,7 @@ class PartUpload:
         segment = None
         if output:
             self._set_schedule_share(len(output) / total_size)
-            output_key = key._replace(kind="output")
-            stored = self._upload_object(BlockView(output), output_key, action.seal.output_digest)
-            segment = OutputSegment(snapshot.output_offset, len(output), stored)
+            segment = self._store_output(output, self.transfer)
         return PreparedPart(
             action.seal.part_digest,
             own.base,
@@ -80,6 +98,13 @@ class PartUpload:
             shares=tuple(shares),
             is_compressed=is_compressed,
         )
+
+    def _store_output(self, output: memoryview, transfer: Transfer) -> OutputSegment:
+        action, snapshot = self.action, self.action.snapshot
+        key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "output")
+        placement, digest = action.output_placement or action.placement, action.seal.output_digest
+        stored = self.uploader.upload_object(BlockView(output), key, digest, placement, transfer)
+        return OutputSegment(snapshot.output_offset, len(output), stored)
 
     def _set_schedule_share(self, share: float) -> None:
         if self.transfer.gating:
@@ -125,7 +150,4 @@ class PartUpload:
         return Share(view.size, digest, self._upload_object(view, key, digest))
 
     def _upload_object(self, view: BlockView, key: ObjectKey, digest: bytes) -> StoredObject:
-        placement = self.action.placement
-        if key.kind == "output":
-            placement = self.action.output_placement or placement
-        return self.uploader.upload_object(view, key, digest, placement, self.transfer)
+        return self.uploader.upload_object(view, key, digest, self.action.placement, self.transfer)

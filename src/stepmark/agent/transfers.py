@@ -83,8 +83,9 @@ class Transfers:
         for transfer in paced if directive.has_deadline else ():
             transfer.bytes_per_second = None
 
-    def seal_snapshot(self, action: StartSeal, _transfer: Transfer) -> Upload:
-        lower_thread_priority()
+    def seal_snapshot(self, action: StartSeal, transfer: Transfer) -> Upload:
+        if not transfer.is_awaited:
+            lower_thread_priority()
         if action.snapshot.error:
             return Upload(action.snapshot, error=action.snapshot.error)
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
@@ -113,12 +114,15 @@ class Transfers:
     def upload_part(self, action: StartUpload, transfer: Transfer) -> Upload:
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
         known_bases = ChainMap(*self._known_bases)
+        transfer.gate.set_unsent_fraction(float(transfer.is_awaited))
         try:
             digests = self._get_sealed_digests(action, transfer)
             upload = PartUpload(action, part, digests, self._uploader, transfer, known_bases)
             prepared = upload.prepare_part(output)
         except (TransferError, CorruptionError) as error:
             return Upload(action.snapshot, error=str(error))
+        finally:
+            transfer.gate.set_unsent_fraction(0.0)
         self._cache_bases(upload.used_bases)
         return Upload(action.snapshot, prepared, seal=action.seal)
 
@@ -201,7 +205,8 @@ class Transfers:
         self, action: StartUnitListing | StartUpload, transfer: Transfer
     ) -> list[bytes]:
         """An earlier generation's snapshot is digested again. Raises CorruptionError."""
-        lower_thread_priority()
+        if not transfer.is_awaited:
+            lower_thread_priority()
         index = action.buffer_index
         is_sealed = index in self._sealed and self._sealed[index][0] == action.snapshot
         start_seal = StartSeal(action.snapshot, index)

@@ -1,7 +1,8 @@
 """The protocol on a storage node's port. A Refusal ends the connection.
 
 write: WriteFragment, <- Accepted, raw bytes, FragmentEnd, <- Accepted (verified and synced)
-       A gated write also gets Credit messages between the two Accepted.
+       A gated write also gets Credit messages between the two Accepted, and an awaited one
+       UploadProgress messages.
 read:  ReadFragment, <- FragmentHeader, <- raw bytes
 range: ReadRange, <- FragmentHeader, <- raw bytes, or the digests of their blocks
 verify: VerifyObjects, <- an ObjectHealth for each object. The connection then ends.
@@ -32,6 +33,15 @@ class WriteFragment(Struct, frozen=True, tag=True):
     fragment: FragmentId
     size: Annotated[int, Meta(ge=0)]
     is_gated: bool = False
+    is_awaited: bool = False
+    """The job waits for the commit, so the node reads the fragment back at once."""
+
+
+class UploadProgress(Struct, frozen=True, tag=True):
+    received_bytes: int
+    """Of the fragment."""
+    sent_fraction: float
+    """Of the upload that the node's own machine is sending. It is 1 if there is none."""
 
 
 class Credit(Struct, frozen=True, tag=True):

@@ -3,7 +3,7 @@
 import socket
 import statistics
 import time
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 from contextlib import closing
 from dataclasses import dataclass, field
 
@@ -11,7 +11,14 @@ import msgspec
 import xxhash
 
 from stepmark.parts.coding import ErasureCode
-from stepmark.parts.messages import CREDIT_BYTES, Accepted, Credit, Refusal, RefusedError
+from stepmark.parts.messages import (
+    CREDIT_BYTES,
+    Accepted,
+    Credit,
+    Refusal,
+    RefusedError,
+    UploadProgress,
+)
 from stepmark.parts.stripe_copy import StripeCopy
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
@@ -23,8 +30,9 @@ MAX_STRIPE_BYTES = 4 << 20
 CANCELLATION_SECONDS = 0.1
 MAX_LAG_SECONDS = 0.25
 """After a longer stall the schedule is shifted, because a burst costs more than the delay."""
-_REPLY_DECODER: msgspec.msgpack.Decoder[Accepted | Refusal | Credit] = msgspec.msgpack.Decoder(
-    Accepted | Refusal | Credit
+_Reply = Accepted | Credit | UploadProgress
+_REPLY_DECODER: msgspec.msgpack.Decoder[_Reply | Refusal] = msgspec.msgpack.Decoder(
+    _Reply | Refusal
 )
 
 
@@ -67,7 +75,7 @@ class Stream:
         while self.connection and not isinstance(self.read_reply(), Accepted):
             pass
 
-    def read_reply(self) -> Accepted | Credit:
+    def read_reply(self) -> _Reply:
         assert self.connection
         reply = receive_message(self.connection, _REPLY_DECODER)
         if isinstance(reply, Refusal):
@@ -85,9 +93,7 @@ class ObjectSender:
 
     def __init__(self, code: ErasureCode, streams: list[Stream], transfer: Transfer) -> None:
         self._code, self._streams, self._transfer = code, streams, transfer
-        self._range_bytes = ROUND_BYTES
-        while self._range_bytes * code.data_count > MAX_STRIPE_BYTES:
-            self._range_bytes //= 2
+        self._range_bytes = choose_range_bytes(code)
         self._copy = StripeCopy(code, self._range_bytes)
         self._read_offset = 0
         """In each share, of the next stripe."""
@@ -103,7 +109,7 @@ class ObjectSender:
                 self._transfer.check_cancelled()
                 if sum(stream.error is not None for stream in self._streams) > spare_count:
                     return None
-                if slow_stream_seconds and self._drop_slow_stream(slow_stream_seconds):
+                if slow_stream_seconds and drop_slow_stream(self._streams, slow_stream_seconds):
                     slow_stream_seconds = None
         return self._copy.hasher.compute_digest()
 
@@ -138,15 +144,24 @@ class ObjectSender:
     def _consume_range(self, stream: Stream, data: memoryview) -> None:
         self._transfer.total_bytes += stream.send_ranges([data])
 
-    def _drop_slow_stream(self, seconds: float) -> bool:
-        """Fail a stream that makes progress but delays all the others."""
-        active = sorted((s for s in self._streams if s.connection), key=lambda s: s.blocked_seconds)
-        if len(active) < 2 or active[-1].blocked_seconds < seconds:
-            return False
-        others = statistics.fmean(stream.blocked_seconds for stream in active[:-1])
-        if active[-1].blocked_seconds < seconds + 10 * others:
-            return False
-        active[-1].close_with_error(
-            TimeoutError(f"blocked the upload for {active[-1].blocked_seconds:.1f} s")
-        )
-        return True
+
+def choose_range_bytes(code: ErasureCode) -> int:
+    """Return the size of each fragment's range in a stripe. It divides ROUND_BYTES."""
+    range_bytes = ROUND_BYTES
+    while range_bytes * code.data_count > MAX_STRIPE_BYTES:
+        range_bytes //= 2
+    return range_bytes
+
+
+def drop_slow_stream(streams: Iterable[Stream], seconds: float) -> bool:
+    """Fail a stream that makes progress but delays all the others."""
+    active = sorted((s for s in streams if s.connection), key=lambda s: s.blocked_seconds)
+    if len(active) < 2 or active[-1].blocked_seconds < seconds:
+        return False
+    others = statistics.fmean(stream.blocked_seconds for stream in active[:-1])
+    if active[-1].blocked_seconds < seconds + 10 * others:
+        return False
+    active[-1].close_with_error(
+        TimeoutError(f"blocked the upload for {active[-1].blocked_seconds:.1f} s")
+    )
+    return True

@@ -35,6 +35,9 @@ class Transfer:
     bytes_per_second: float | None = None
     """None is unlimited, and so also ends the gating."""
     gating: Gating | None = None
+    is_awaited: bool = False
+    """The job waits for this upload, which then publishes its progress in gate."""
+    gate: Gate = field(default_factory=Gate)
     cancelled: threading.Event = field(default_factory=threading.Event)
     total_bytes: int = 0
     remote_bytes: int = 0

@@ -1,12 +1,15 @@
 """Stores an object on storage nodes. Redundancy is never lowered to finish."""
 
 import socket
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 
 from stepmark.errors import CorruptionError
+from stepmark.parts.awaited_sender import MIN_SHARE_BYTES, AwaitedSender
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.gated_sender import GatedSender
@@ -22,6 +25,9 @@ from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import send_message
 
 AVOID_SECONDS = 60.0
+RESERVED_HOLDER_COUNT = 3
+MIN_NARROWED_DATA_COUNT = 16
+"""Down to it, an awaited upload narrows its code to keep holders in reserve for slow ones."""
 
 
 class _ConnectTimeoutError(TimeoutError):
@@ -29,6 +35,8 @@ class _ConnectTimeoutError(TimeoutError):
 
 
 class Uploader:
+    """Thread-safe, if each thread has its own Transfer."""
+
     def __init__(self, credentials: Credentials, config: JobConfig) -> None:
         self._config = config
         self._pool = ConnectionPool(credentials)
@@ -53,6 +61,8 @@ class Uploader:
         nodes = self._select_nodes(placement)
         failed_streams: list[Stream] = []
         maximum = placement.max_data_count
+        if transfer.is_awaited:
+            maximum = _narrow_for_reserve(view.size, placement)
         while (data_count := choose_data_count(view.size, len(nodes), parity_count, maximum)) >= 1:
             code = ErasureCode(view, data_count, parity_count)
             stored = StoredObject(key, view.size, digest, data_count, holders=())
@@ -76,10 +86,10 @@ class Uploader:
 
     def _select_nodes(self, placement: Placement) -> list[Holder]:
         now = time.monotonic()
-        self._avoid_until = {node: end for node, end in self._avoid_until.items() if end > now}
-        preferred = [node for node in placement.candidates if node.node_id not in self._avoid_until]
+        avoided = {node for node, end in self._avoid_until.copy().items() if end > now}
+        preferred = [node for node in placement.candidates if node.node_id not in avoided]
         if len(preferred) <= placement.parity_count:
-            preferred = _replace_candidates(placement, set(self._avoid_until))
+            preferred = _replace_candidates(placement, avoided)
         return preferred if len(preferred) > placement.parity_count else list(placement.candidates)
 
     def _place_fragments(
@@ -100,9 +110,19 @@ class Uploader:
         while streams:
             may_drop_node = len(nodes) > code.parity_count + 1
             spares = [node for node in nodes if node not in chosen]
-            self._send_fragments(
-                code, stored, streams, may_drop_node, len(spares), placement, transfer
-            )
+            if transfer.is_awaited and code.share_size >= MIN_SHARE_BYTES:
+                results = self._send_awaited_fragments(
+                    code, stored, streams, may_drop_node, spares, placement, transfer
+                )
+                holders = {
+                    old.holder: new.holder for old, new in zip(streams, results, strict=True)
+                }
+                streams, chosen = results, [holders.get(node, node) for node in chosen]
+                spares = [node for node in nodes if node not in chosen]
+            else:
+                self._send_fragments(
+                    code, stored, streams, may_drop_node, len(spares), placement, transfer
+                )
             failed = [stream for stream in streams if stream.error]
             for stream in failed:
                 nodes.remove(stream.holder)
@@ -135,9 +155,9 @@ class Uploader:
         transfer.planned_bytes += sum(code.get_fragment_size(stream.number) for stream in streams)
 
         def open_stream(stream: Stream) -> None:
-            fragment = FragmentId(stored.key, code.data_count, stream.number)
-            size = code.get_fragment_size(stream.number)
-            self._open_stream(stream, WriteFragment(transfer.job_id, fragment, size, is_gated))
+            self._open_stream(
+                stream, _create_request(code, stored, transfer, is_gated, stream.number)
+            )
 
         try:
             with ThreadPoolExecutor(len(streams)) as executor:
@@ -155,6 +175,63 @@ class Uploader:
                 stream.close()
                 if stream.holder.node_id != placement.local_node_id:
                     transfer.remote_bytes += stream.sent_bytes
+
+    def _send_awaited_fragments(
+        self,
+        code: ErasureCode,
+        stored: StoredObject,
+        streams: list[Stream],
+        may_drop_node: bool,
+        spares: list[Holder],
+        placement: Placement,
+        transfer: Transfer,
+    ) -> list[Stream]:
+        """Return what has become of each of streams. Its holder may now be one of spares."""
+        own_nodes = placement.candidates[: len(placement.candidates) - placement.borrowed_count]
+        reserve = [node for node in spares if node in own_nodes][:RESERVED_HOLDER_COUNT]
+        holders = [*(stream.holder for stream in streams), *reserve]
+        connections = {holder.node_id: self._start_connection(holder) for holder in holders}
+        request = partial(_create_request, code, stored, transfer, False)
+        sender = AwaitedSender(
+            code, streams, reserve, connections, request, transfer, self._timeout
+        )
+        try:
+            slow_seconds = self._timeout if may_drop_node else None
+            if not sender.send_fragments(stored.digest, slow_seconds, len(spares)):
+                kind = stored.key.kind
+                raise CorruptionError(f"{CHANGED_BUFFER_ERROR}, so its {kind} was not stored")
+            return list(sender.list_results())
+        finally:
+            for stream in sender.streams:
+                if stream.phase == "stored" and stream.connection and stream.holder.address:
+                    self._pool.release_connection(stream.holder.address, stream.connection)
+                    stream.connection = None
+                stream.close()
+                if stream.holder.node_id != placement.local_node_id:
+                    transfer.remote_bytes += stream.sent_bytes
+            for holder in holders:
+                if unused := connections.get(holder.node_id):
+                    unused.add_done_callback(partial(self._release_unused_connection, holder))
+
+    def _start_connection(self, holder: Holder) -> Future[socket.socket]:
+        """Only a new connection needs a thread, which a busy machine takes long to start."""
+        future: Future[socket.socket] = Future()
+
+        def connect() -> None:
+            try:
+                future.set_result(self._acquire_connection(holder))
+            except Exception as error:
+                future.set_exception(error)
+
+        if holder.address and (connection := self._pool.acquire_idle_connection(holder.address)):
+            future.set_result(connection)
+        else:
+            threading.Thread(target=connect, daemon=True).start()
+        return future
+
+    def _release_unused_connection(self, holder: Holder, future: Future[socket.socket]) -> None:
+        if holder.address and future.exception() is None:
+            self._pool.release_connection(holder.address, future.result())
 
     def _open_stream(self, stream: Stream, request: WriteFragment) -> None:
         try:
@@ -190,6 +267,24 @@ class Uploader:
                     stream.connection = None
             except OSError as error:
                 stream.close_with_error(error)
+
+
+def _create_request(
+    code: ErasureCode, stored: StoredObject, transfer: Transfer, is_gated: bool, number: int
+) -> WriteFragment:
+    fragment, size = (
+        FragmentId(stored.key, stored.data_count, number),
+        code.get_fragment_size(number),
+    )
+    return WriteFragment(transfer.job_id, fragment, size, is_gated, transfer.is_awaited)
+
+
+def _narrow_for_reserve(size: int, placement: Placement) -> int:
+    """Return the most data fragments of an object that the job waits for."""
+    own_count = len(placement.candidates) - placement.borrowed_count
+    count = own_count - placement.parity_count - RESERVED_HOLDER_COUNT
+    may_narrow = count >= MIN_NARROWED_DATA_COUNT and size >= count * MIN_SHARE_BYTES
+    return min(count, placement.max_data_count) if may_narrow else placement.max_data_count
 
 
 def _replace_candidates(placement: Placement, excluded_ids: set[int]) -> list[Holder]:

@@ -59,6 +59,8 @@ class Placement(Struct, frozen=True, array_like=True, gc=False):
     alternates: dict[int, tuple[Holder, ...]] = {}
     """By a candidate's node_id, other nodes of its domain. They are used if too few accept."""
     max_data_count: int = 8
+    borrowed_count: int = 0
+    """So many last candidates are outside the set of holders. They replace only failed nodes."""
 
 
 class Assignment(Struct, frozen=True, array_like=True, gc=False):

@@ -2,6 +2,7 @@
 
 Each rank publishes the interval in which it closes the gate. The interval ends by itself, so a rank
 that hangs or dies cannot keep the gate closed. No result depends on a gate, only the timing.
+Each agent also publishes how much of an upload that the job waits for it has yet to send.
 """
 
 import math
@@ -18,7 +19,7 @@ from stepmark.system_calls import create_event_file, create_memory_file
 
 IDLE_BYTES_PER_SECOND = (70e6, 140e6, 210e6)
 """Equally likely rates of a machine's upload while its ranks wait. Its holders must wait too."""
-_SLOT_BYTES = 16
+_SLOT_BYTES = 24
 _EVENT = (1).to_bytes(8, sys.byteorder)
 
 
@@ -34,7 +35,9 @@ class Gate:
     def __init__(self, descriptors: GateDescriptors | None = None) -> None:
         self.descriptors = descriptors
         memory = mmap.mmap(descriptors.memory, 0) if descriptors else bytearray()
-        self._times = memoryview(memory).cast("d")
+        values = memoryview(memory).cast("d")
+        slot_count = len(memory) // _SLOT_BYTES
+        self._times, self._unsent_fractions = values[: 2 * slot_count], values[2 * slot_count :]
 
     def close_between(self, start_time: float, end_time: float) -> None:
         """Replace this rank's interval. The times are those of time.monotonic.
@@ -67,6 +70,14 @@ class Gate:
         return any(
             not start and now < end for start, end in zip(times[::2], times[1::2], strict=True)
         )
+
+    def set_unsent_fraction(self, fraction: float) -> None:
+        if self.descriptors:
+            self._unsent_fractions[self.descriptors.slot] = fraction
+
+    def get_sent_fraction(self) -> float:
+        """Return that of the machine's slowest upload that the job waits for, or 1."""
+        return 1 - max(self._unsent_fractions.tolist(), default=0.0)
 
     def wait_until_open(self, timeout_seconds: float) -> None:
         if timeout_seconds > 0 and self.get_open_seconds() < 0:

@@ -22,6 +22,7 @@ from stepmark.parts.messages import (
     ReadFragment,
     ReadRange,
     Refusal,
+    UploadProgress,
     VerifyObjects,
     WriteFragment,
 )
@@ -49,6 +50,8 @@ from stepmark.transport.admission import accept_connections
 from stepmark.transport.sockets import receive_batches, receive_message, send_message
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
+REPORTED_FRACTION = 0.75
+"""Of a fragment. Later progress would change no decision of its sender."""
 _Request = FragmentRequest | RelayedWrite | ReadManifests | ReadLogs
 _REQUEST_DECODER: msgspec.msgpack.Decoder[_Request] = msgspec.msgpack.Decoder(_Request)
 _END_DECODER = msgspec.msgpack.Decoder(FragmentEnd)
@@ -192,10 +195,14 @@ class FragmentServer:
         with self._lock:
             refusal = self._machine.add_fragment(request.fragment)
         if refusal is None:
+            if request.is_awaited:
+                self.verifier.start_early_read(request.fragment)
             send_message(connection, Accepted())
         return refusal
 
     def _receive_fragment(self, connection: socket.socket, request: WriteFragment) -> None:
+        received_bytes = 0
+
         def check_fence() -> None:
             """Writing what the sockets still hold would delay the syncs of the election."""
             with self._lock:
@@ -204,8 +211,13 @@ class FragmentServer:
                 raise ConnectionAbortedError(refusal.message)
 
         def receive_unless_fenced(buffer: memoryview) -> None:
+            nonlocal received_bytes
             check_fence()
+            if request.is_awaited and received_bytes + IO_BYTES < REPORTED_FRACTION * request.size:
+                progress = UploadProgress(received_bytes, self._gate.get_sent_fraction())
+                send_message(connection, progress)
             receive_data(buffer)
+            received_bytes += len(buffer)
 
         with ExitStack() as resources:
             receive_data: Callable[[memoryview], None] = partial(receive_batches, connection)

@@ -192,6 +192,14 @@ class FragmentStore:
         except (CorruptionError, FileNotFoundError):
             return False
 
+    def get_file_version(self, fragment: FragmentId) -> tuple[int, ...] | None:
+        """Return a value that any write to the fragment's file changes, or None on an error."""
+        try:
+            status = get_fragment_path(self.data_dir, fragment).stat()
+        except OSError:
+            return None
+        return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
     def delete(self, fragments: Iterable[FragmentId]) -> None:
         """Raises OSError if a fragment stays. The next call tries it again."""
         with self._lock:

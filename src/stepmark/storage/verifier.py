@@ -5,8 +5,9 @@ import logging
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from typing import NamedTuple
 
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import JobConfig
@@ -28,6 +29,14 @@ class _FencedError(Exception):
     """Further reads would only delay the restore of the next generation."""
 
 
+class _EarlyRead(NamedTuple):
+    """The read-back of a new fragment, before the leader has asked for it."""
+
+    start_time: float
+    file_version: Future[tuple[int, ...] | None]
+    """As it was before the read, if that has ended. A damaged fragment is discarded by then."""
+
+
 class FragmentVerifier:
     def __init__(
         self,
@@ -45,14 +54,33 @@ class FragmentVerifier:
         self._warnings = WarningLog(logger)
         self._active_fragments: dict[int, FragmentId] = {}
         """By the thread that checks it."""
+        self._early_reads: dict[FragmentId, _EarlyRead] = {}
         self._readers = ThreadPoolExecutor(READ_THREAD_COUNT, initializer=lower_thread_priority)
 
     async def verify_fragments(self, request: ConfirmFragments) -> bool:
         """Discard the damaged fragments of request. Return whether every check has ended."""
-        batches = [(expand_batches(request.presence_only), False)]
-        batches += (((fragment,), True) for fragment in expand_batches(request.fragments))
-        futures = [self._readers.submit(self._verify_batch, request, *batch) for batch in batches]
+        submit, generation = self._readers.submit, request.generation
+        futures = [
+            submit(self._verify_batch, generation, expand_batches(request.presence_only), False)
+        ]
+        fragments, now = expand_batches(request.fragments), time.monotonic()
+        with self._lock:
+            self._expire_early_reads(now)
+            early_reads = [self._early_reads.pop(fragment, None) for fragment in fragments]
+        for fragment, early_read in zip(fragments, early_reads, strict=True):
+            futures.append(submit(self._read_back, generation, fragment, early_read))
         return all(await asyncio.gather(*map(asyncio.wrap_future, futures)))
+
+    def start_early_read(self, fragment: FragmentId) -> None:
+        """Read a new fragment back now, while the slower ranks still upload.
+
+        The result serves one request, within one failure timeout and while the file is unchanged.
+        """
+        now, future = time.monotonic(), self._readers.submit(self._read_early, fragment)
+        with self._lock:
+            self._expire_early_reads(now)
+            self._early_reads.pop(fragment, None)
+            self._early_reads[fragment] = _EarlyRead(now, future)
 
     def scrub_periodically(self) -> None:
         """Check each fragment that has outlived one interval. Newer ones were just verified."""
@@ -121,13 +149,39 @@ class FragmentVerifier:
             with self._lock:
                 self._machine.set_readable(fragment, True)
 
+    def _expire_early_reads(self, now: float) -> None:
+        """The caller holds the lock. The oldest entry is the first."""
+        oldest_time = now - self._config.failure_timeout
+        while self._early_reads:
+            fragment, early_read = next(iter(self._early_reads.items()))
+            if early_read.start_time >= oldest_time:
+                return
+            early_read.file_version.cancel()
+            del self._early_reads[fragment]
+
+    def _read_early(self, fragment: FragmentId) -> tuple[int, ...] | None:
+        version = self._store.get_file_version(fragment)
+        has_ended = self._verify_batch(fragment.key.generation, (fragment,), True)
+        with self._lock:
+            return version if has_ended and fragment not in self._machine.unreadable else None
+
+    def _read_back(
+        self, generation: int, fragment: FragmentId, early_read: _EarlyRead | None
+    ) -> bool:
+        """early_read was queued before this call, so it never waits for this thread."""
+        if early_read and generation == fragment.key.generation:
+            version = early_read.file_version.result()
+            if version and version == self._store.get_file_version(fragment):
+                return True
+        return self._verify_batch(generation, (fragment,), True)
+
     def _verify_batch(
-        self, request: ConfirmFragments, fragments: tuple[FragmentId, ...], check_data: bool
+        self, generation: int, fragments: tuple[FragmentId, ...], check_data: bool
     ) -> bool:
         def begin_read() -> None:
             with self._lock:
                 self._machine.read_count += 1
-                if request.generation < self._machine.acceptor.state.promised_generation:
+                if generation < self._machine.acceptor.state.promised_generation:
                     raise _FencedError
 
         try:

@@ -29,13 +29,19 @@ class ConnectionPool:
 
     def acquire_connection(self, address: Address, timeout_seconds: float) -> socket.socket:
         """Return a connection, which the caller must release or close. Raises OSError."""
-        while connection := self._pop_idle(address):
-            if not _is_closed_by_peer(connection):
-                connection.settimeout(timeout_seconds)
-                return connection
-            connection.close()
+        if connection := self.acquire_idle_connection(address):
+            connection.settimeout(timeout_seconds)
+            return connection
         self._discard_closed_connections()
         return connect(address, self._credentials, timeout_seconds)
+
+    def acquire_idle_connection(self, address: Address) -> socket.socket | None:
+        """Like acquire_connection, but it never blocks. The caller sets the timeout."""
+        while connection := self._pop_idle(address):
+            if not _is_closed_by_peer(connection):
+                return connection
+            connection.close()
+        return None
 
     def release_connection(self, address: Address, connection: socket.socket) -> None:
         with self._lock:

@@ -173,14 +173,14 @@ class CandidateChooser:
         add_nodes((ring.spares[i % len(ring.spares)] for i in spare_indexes), self._max_width)
         add_nodes(ring.iterate_preferred(start, self._max_width - len(chosen)), self._max_width)
         width = max(len(chosen), self._min_width)
-        # Every upload to this ring borrows the same nodes, which adds the fewest sets of holders.
         remaining = itertools.chain(
-            ring.iterate_preferred(start, width),
-            ring.list_remaining(start),
-            *(other.reports for other in self._rings[index + 1 :] + self._rings[:index]),
-            self._all_nodes,
+            ring.iterate_preferred(start, width), ring.list_remaining(start)
         )
         add_nodes(remaining, width + REDIRECT_CANDIDATES)
+        own_count = len(chosen)
+        # Every upload to this ring borrows the same nodes, which adds the fewest sets of holders.
+        others = (other.reports for other in self._rings[index + 1 :] + self._rings[:index])
+        add_nodes(itertools.chain(*others, self._all_nodes), width + REDIRECT_CANDIDATES)
         add_nodes([local] if local else [], width + REDIRECT_CANDIDATES, is_local=True)
         replaceable = chosen.items() if len(self._by_domain) < len(self._all_nodes) else ()
         return Placement(
@@ -190,6 +190,7 @@ class CandidateChooser:
             self._spare_storage.bytes_per_second if self._spare_storage else None,
             {n: nodes for n, r in replaceable if (nodes := self._list_alternates(r, chosen))},
             width - self._tolerance.parity_count,
+            len(chosen) - own_count,
         )
 
     def _choose_spares(self, ring: _Ring, fraction: float, rank_share: float) -> range:
