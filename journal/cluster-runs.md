@@ -32,3 +32,4 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | Do the scripts work? | They use the machines' names and counters. | 7 two-core machines | 3 |
 | What does each change to commits, recoveries, repairs and the choice of upload mode gain against 0.5.0 on the same machines? What does it cost with uneven states of gigabytes on ten? | The tails come from stolen CPU time and from bytes on the wire. | 68 and 11 two-core machines | 120 |
 | Where does the main job's time go now, and does it survive the faults at its limits? | The last of 512 machines sets each phase. | 538 two-core machines, or the most available | 390 |
+| Do the helpers' wake-ups add to a starved VM's stolen time? Does replacing slow holders pay? | This machine's host steals nothing. | 48 two-core machines | 25 |
