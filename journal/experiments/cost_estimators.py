@@ -15,17 +15,10 @@ import numpy as np
 from stepmark.bench.cost import TARGET_MARGIN_SECONDS, estimate_mean, select_quiet_periods
 from stepmark.bench.replay import replay_delays
 from stepmark.bench.run_log import read_run_log
-from stepmark.coordinator.checkpoint.upload_samples import (
-    SAMPLE_COUNT,
-    UploadSamples,
-    create_sample,
-)
-from stepmark.protocol.progress import StepTotals
 
 WORK_SECONDS = 1.67
 COST_SECONDS = 0.3
 BLOCK_STEPS = 8
-INTERVAL_STEPS = 40
 TRIAL_COUNT = 300
 PAUSE_SECONDS = 0.03
 
@@ -104,32 +97,9 @@ def simulate_run(noise, effect, factor, shape, generator):
     }
 
 
-def simulate_leader_estimates(noise, busy_count, generator):
-    """Return the leader's estimate at each checkpoint. All ranks lose as much."""
-    samples, estimates = UploadSamples(), []
-    for _ in range(TRIAL_COUNT * 4):
-        starts = generator.integers(len(noise), size=INTERVAL_STEPS // BLOCK_STEPS)
-        rows = noise[(starts[:, None] + np.arange(BLOCK_STEPS)).ravel() % len(noise)]
-        work, steps = rows.mean(1), rows.max(1)
-        work[:busy_count] += COST_SECONDS / busy_count
-        steps[:busy_count] += COST_SECONDS / busy_count
-        busy = busy_count, work[:busy_count].sum(), steps[:busy_count].sum()
-        cycle = StepTotals(len(rows), work.sum(), 0.0, (steps - work).sum(), 0.0, *busy)
-        samples.delays.append(create_sample(cycle, cycle, 1))
-        estimates.append(max(PAUSE_SECONDS, samples.estimate_delay(2 * COST_SECONDS)))
-    return np.array(estimates[SAMPLE_COUNT:])
-
-
 def main(path, rank_count, *shape):
     noise = read_noise(path)[:, :rank_count]
     print(f"{noise.shape} quiet steps and ranks; a step varies by {noise.max(1).std():.3f} s")
-    estimates = simulate_leader_estimates(noise, shape[0], np.random.default_rng(1))
-    ratios = np.sqrt(estimates / COST_SECONDS)
-    print(
-        "the leader's estimate, 10th, 50th and 90th percentile:",
-        np.percentile(estimates, [10, 50, 90]).round(2),
-        f"raises sqrt(2C/M) by {((ratios + 1 / ratios) / 2).mean() - 1:.0%}",
-    )
     print("effect | estimator | bias | margin | coverage | checkpoints for the target margin")
     for effect_name, effect in create_effects(noise).items():
         factor, generator = calibrate_effect(noise, effect, shape[0]), np.random.default_rng(1)

@@ -17,7 +17,7 @@ import numpy as np
 
 from stepmark.coordinator.checkpoint.upload_mode import UploadModes
 from stepmark.coordinator.checkpoint.upload_model import LossModel, UploadCosts
-from stepmark.protocol.progress import StepTimes, StepTotals
+from stepmark.protocol.progress import StepTimes
 
 MEGABYTES = 500
 DELAY_SECONDS_PER_MEGABYTE = 0.57 / MEGABYTES
@@ -80,10 +80,9 @@ def choose_seconds(work, megabytes, loss):
         SimpleNamespace(
             info=SimpleNamespace(machine=str(rank)),
             step_times=StepTimes(steps.mean() - idle, 0.0, idle, 30, (0.0,) * 3, idle),
-            progress=SimpleNamespace(totals=StepTotals()),
             is_memory_bounded=False,
             upload=SimpleNamespace(
-                snapshot=SimpleNamespace(generation=1, held=False),
+                snapshot=SimpleNamespace(generation=1, step=1, held=False, step_log=None),
                 prepared=SimpleNamespace(stored_bytes=int(1e6 * megabytes[rank])),
             ),
         )

@@ -20,6 +20,7 @@ MACHINE_COUNT = 5
 SMALL_LIMITS = {
     "quorum.identities.MIN_FORMER_NODE_COUNT": 2,
     "coordinator.appointments.MAX_FORMER_MACHINES": 1,
+    "coordinator.checkpoint.upload_samples.LATENCY_SAMPLE_COUNT": 2,
     "coordinator.checkpoint.upload_samples.SAMPLE_COUNT": 2,
     "coordinator.operations.DRAIN_EXPIRY_SECONDS": 5.0,
     "coordinator.recovery.failure_recorder.ENTRY_LIMIT_FACTOR": 1,

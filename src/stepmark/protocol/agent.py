@@ -19,7 +19,7 @@ from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListi
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.packing import MemoryReport
 from stepmark.protocol.prestart import JobOutlook, PrestartReport
-from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
+from stepmark.protocol.progress import NOT_WAITING, Progress, StepLog, StepTimes
 from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
 from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.messages import NodeInfo
@@ -302,6 +302,8 @@ class Snapshot(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     needs_trial: bool = False
     """It omits a hook, attribute or local without which the job has never resumed."""
     non_finite: tuple[NonFiniteValue, ...] = ()
+    step_log: StepLog | None = None
+    """Of the steps after this worker's previous snapshot that was not local."""
 
     @property
     def output_end(self) -> int:

@@ -20,10 +20,6 @@ class StepTotals(NamedTuple):
     exchange_seconds: float = 0.0
     idle_seconds: float = 0.0
     """The part of exchange_seconds in which the rank's gate was open."""
-    busy_step_count: int = 0
-    """Of the steps that overlapped a checkpoint. The next two fields are sums over those."""
-    busy_work_seconds: float = 0.0
-    busy_step_seconds: float = 0.0
 
     def add_totals(self, other: "StepTotals") -> "StepTotals":
         return StepTotals(*map(operator.add, self, other))
@@ -50,6 +46,19 @@ class StepTimes(Struct, frozen=True, array_like=True, gc=False):
     @property
     def step_seconds(self) -> float:
         return self.compute_seconds + self.input_seconds + self.exchange_seconds
+
+
+class StepLog(Struct, frozen=True, array_like=True, gc=False):
+    """A rank's steps from a checkpoint's snapshot on, in blocks of equally many steps."""
+
+    first_step: int
+    block_step_count: int
+    busy_block_count: int
+    """Of the first blocks, which overlapped the upload."""
+    work_seconds: bytes
+    """A float32 for each block: the time outside collectives."""
+    step_seconds: bytes
+    """The same for the whole time. Only rank 0 sends it, because the ranks run in lockstep."""
 
 
 class Progress(Struct, frozen=True, array_like=True, gc=False):

@@ -9,7 +9,7 @@ from stepmark.protocol.progress import NOT_WAITING, Activity, Progress, StepTota
 
 _ACTIVITIES: tuple[Activity, ...] = get_args(Activity)
 _GENERATION, _ACTIVITY, _STEP, _STEP_COUNT, _WAITING_FOR, _CHANGE_COUNT = range(6)
-_TOTALS = struct.Struct("q4dq2d")
+_TOTALS = struct.Struct("q4d")
 _TOTALS_OFFSET = 64
 
 

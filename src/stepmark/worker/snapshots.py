@@ -176,6 +176,7 @@ class Snapshots:
             process_local=tuple(self._state.declarations.names) if names else (),
             non_finite=session.finiteness.list_values(),
             needs_trial=self._state.needs_trial,
+            step_log=None if action.local else session.timer.restart_log(action.step, rank),
         )
         self.copier.call_when_copied(partial(self._report_snapshot, snapshot, time.perf_counter()))
 

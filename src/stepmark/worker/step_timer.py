@@ -4,7 +4,8 @@ import threading
 import time
 
 from stepmark.protocol.process import read_stat_fields
-from stepmark.protocol.progress import StepTotals
+from stepmark.protocol.progress import StepLog, StepTotals
+from stepmark.worker.step_logger import StepLogger
 
 
 class StepTimer:
@@ -20,6 +21,12 @@ class StepTimer:
         self._lock = threading.Lock()
         self._start_time = self._input_seconds = self._blocked_seconds = 0.0
         self._exchange_seconds = self._earlier_exchange_seconds = 0.0
+        self._logger: StepLogger | None = None
+
+    def restart_log(self, step: int, rank: int) -> StepLog | None:
+        """Call it at each checkpoint's snapshot. Return the log since the previous call."""
+        logger, self._logger = self._logger, StepLogger(step)
+        return logger.create_log(has_step_seconds=rank == 0) if logger else None
 
     def begin_step(self) -> None:
         self._start_time = time.perf_counter()
@@ -36,12 +43,8 @@ class StepTimer:
         self.last_step_seconds = time.perf_counter() - self._start_time
         own_seconds = exchange_seconds - self._earlier_exchange_seconds
         step = StepTotals(1, compute_seconds, self._input_seconds, own_seconds, self._idle_seconds)
-        if overlaps_checkpoint:
-            step = step._replace(
-                busy_step_count=1,
-                busy_work_seconds=step.work_seconds,
-                busy_step_seconds=step.work_seconds + own_seconds,
-            )
+        if self._logger:
+            self._logger.add_step(step.work_seconds, own_seconds, overlaps_checkpoint)
         self.totals = self.totals.add_totals(step)
         return exchange_seconds
 

@@ -1,25 +1,28 @@
 """The leader's choice between paced and gated uploads, over sequences of commits."""
 
+from array import array
 from dataclasses import dataclass
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.measurements import CommitMeasurements
-from stepmark.coordinator.checkpoint.upload_mode import PROBE_PERIOD
+from stepmark.coordinator.checkpoint.upload_mode import FIRST_PROBE_PERIOD, PROBE_PERIOD
 from stepmark.coordinator.checkpoint.upload_model import (
     FIXED_STEP_COUNT,
     LossModel,
     MachineLoad,
     UploadModel,
 )
-from stepmark.coordinator.checkpoint.upload_samples import SAMPLE_COUNT
-from stepmark.protocol.progress import StepTimes, StepTotals
+from stepmark.protocol.progress import StepLog, StepTimes
 
 MAIN_MODEL = LossModel(0.05, 10800.0, None)
 FLEET_MODEL = LossModel(0.6, 3600.0, None, True)
 COMMIT_COUNT = 3 * PROBE_PERIOD
 MAX_PROBE_COUNT = 3
+SAMPLE_COUNT = 15
+GATED_SEQUENCE = [index not in (0, FIRST_PROBE_PERIOD) for index in range(SAMPLE_COUNT)]
 
 
 @dataclass
@@ -39,7 +42,7 @@ class Job:
     is_held: bool = False
 
     def __post_init__(self):
-        self.measurements, self.totals = CommitMeasurements(), StepTotals()
+        self.measurements, self.step, self.log = CommitMeasurements(), 0, None
         self.modes = self.measurements.upload_modes
 
     def run_commits(self, count, model=MAIN_MODEL):
@@ -47,23 +50,22 @@ class Job:
         return [self.run_commit(self.modes.choose_gated_seconds(model) > 0) for _ in range(count)]
 
     def start_generation(self):
-        self.generation, self.totals = self.generation + 1, StepTotals()
+        self.generation, self.log = self.generation + 1, None
 
     def run_commit(self, is_gated, was_hurried=False):
         """20 of 100 steps overlap the checkpoint."""
         delay, latency = self.gated_costs if is_gated else self.paced_costs
-        idle = min(self.idle_seconds)
-        work = self.step_seconds - idle
-        work_delay = self.work_share * delay
-        busy = 20, 20 * work + work_delay, 20 * self.step_seconds + delay
-        exchange = 100 * idle + delay - work_delay
-        cycle = StepTotals(100, 100 * work + work_delay, 0.0, exchange, 100 * idle, *busy)
-        self.totals = self.totals.add_totals(cycle)
         reports = [
             self._create_report(m, seconds) for m in range(4) for seconds in self.idle_seconds
         ]
         self.modes.add_commit(reports, is_gated, (latency, latency), was_hurried)
         self.measurements.add_snapshots([report.upload for report in reports], latency)
+        work = self.step_seconds - min(self.idle_seconds)
+        columns = (
+            array("f", [seconds + added / 20] * 20 + [seconds] * 44).tobytes()
+            for seconds, added in ((work, self.work_share * delay), (self.step_seconds, delay))
+        )
+        self.step, self.log = self.step + 100, StepLog(self.step, 1, 20, *columns)
         return is_gated
 
     def _create_report(self, machine, idle_seconds):
@@ -71,11 +73,12 @@ class Job:
         return SimpleNamespace(
             info=SimpleNamespace(machine=machine),
             step_times=StepTimes(work, 0.0, idle_seconds, 30, (work,) * 3, idle_seconds),
-            progress=SimpleNamespace(totals=self.totals),
             is_memory_bounded=False,
             upload=SimpleNamespace(
                 snapshot=SimpleNamespace(
                     generation=self.generation,
+                    step=self.step,
+                    step_log=self.log,
                     held=self.is_held,
                     cost_seconds=self.pause_seconds[machine],
                     local_cost_seconds=self.pause_seconds[machine],
@@ -95,7 +98,7 @@ def create_fleet_job(**settings):
 @pytest.mark.parametrize("mean_seconds", [10800.0, 43200.0])
 def test_main_job_is_gated_from_its_second_checkpoint(mean_seconds):
     job, model = Job(), LossModel(0.05, mean_seconds, None)
-    assert job.run_commits(SAMPLE_COUNT, model) == [False] + [True] * (SAMPLE_COUNT - 1)
+    assert job.run_commits(SAMPLE_COUNT, model) == GATED_SEQUENCE
     assert job.run_commits(COMMIT_COUNT, model).count(False) <= MAX_PROBE_COUNT
 
 
@@ -153,7 +156,7 @@ def choose_seconds(job, model):
 
 def test_parts_that_exceed_the_waits_are_gated_from_the_second_checkpoint():
     job = create_fleet_job()
-    assert job.run_commits(SAMPLE_COUNT, FLEET_MODEL) == [False] + [True] * (SAMPLE_COUNT - 1)
+    assert job.run_commits(SAMPLE_COUNT, FLEET_MODEL) == GATED_SEQUENCE
 
 
 @pytest.mark.parametrize(
@@ -195,7 +198,7 @@ def test_estimate_counts_the_expensive_half_of_the_uploads():
     job = create_fleet_job()
     job.run_commits(1)
     job.modes.choose_gated_seconds(FLEET_MODEL)
-    for delay in (1.0, 3.0, 20.0, 25.0, 22.0, 5.0):
+    for delay in (1.0, 3.0, 20.0, 25.0, 22.0, 5.0, 0.0):  # The last is not known yet.
         job.gated_costs = (delay, 60.0)
         job.run_commit(is_gated=True)
     assert 10 < job.modes.estimate_delay(is_gated=True) < 14
@@ -203,7 +206,7 @@ def test_estimate_counts_the_expensive_half_of_the_uploads():
 
 def test_repeated_choices_do_not_raise_the_weight_of_one_sample():
     job = Job(gated_costs=(100.0, 30.0))
-    assert job.run_commits(2) == [False, True]
+    assert job.run_commits(3) == [False, True, True]
     for _ in range(10):
         job.modes.choose_gated_seconds(MAIN_MODEL)
     assert job.modes.estimate_delay(is_gated=True) < 4
@@ -220,7 +223,7 @@ def test_cost_is_the_delay_of_whole_steps_and_of_the_longest_pauses():
 
 def test_interval_assumes_the_cost_of_the_preferred_mode():
     job = create_fleet_job()
-    assert job.run_commits(PROBE_PERIOD + 1, FLEET_MODEL)[-1] is False
+    assert job.run_commits(FIRST_PROBE_PERIOD + 1, FLEET_MODEL)[-1] is False
     assert job.measurements.costs.checkpoint_seconds == pytest.approx(5.05)
 
 
@@ -229,8 +232,34 @@ def test_interval_assumes_the_cost_of_the_preferred_mode():
 def test_one_straggler_does_not_decide_the_estimate(outlier_index, outlier_seconds):
     job = Job()
     job.run_commit(is_gated=False, was_hurried=True)
-    for index in range(4):
+    for index in range(5):
         job.paced_costs = (outlier_seconds if index == outlier_index else 2.0, 15.0)
         job.run_commit(is_gated=False)
-        assert 0 <= job.modes.estimate_delay(is_gated=False) < 8
+        assert index == 0 or 0 <= job.modes.estimate_delay(is_gated=False) < 8
     assert job.modes.estimate_delay(is_gated=False) == pytest.approx(2.0, abs=0.4)
+
+
+def test_probes_of_a_much_dearer_mode_add_little_to_the_cost():
+    job = Job(paced_costs=(7.6, 15.0))
+    job.run_commits(SAMPLE_COUNT)
+    assert 1 <= job.run_commits(400).count(False) <= 2
+
+
+@pytest.mark.parametrize("outlier_index", range(3))
+def test_outlier_among_the_first_uploads_delays_the_choice_only_until_the_first_probe(
+    outlier_index,
+):
+    job = Job()
+    for index in range(FIRST_PROBE_PERIOD + 2):
+        delay = 60.0 * (index == outlier_index)
+        job.paced_costs, job.gated_costs = (delay, 15.0), (delay, 30.0)
+        job.run_commits(1)
+    assert not any(job.run_commits(COMMIT_COUNT))
+
+
+def test_steps_after_an_aborted_snapshot_are_no_measurement():
+    job = Job()
+    job.run_commit(is_gated=False)
+    job.log = replace(job.log, first_step=job.log.first_step + 50)
+    job.run_commit(is_gated=False)
+    assert job.modes.estimate_delay(is_gated=False) is None

@@ -14,15 +14,17 @@ from stepmark.coordinator.checkpoint.upload_model import (
     UploadCosts,
     UploadModel,
 )
-from stepmark.coordinator.checkpoint.upload_samples import UploadSamples, create_sample
+from stepmark.coordinator.checkpoint.upload_samples import Cycle, UploadSamples, create_cycle
 from stepmark.protocol.agent import AgentReport
-from stepmark.protocol.progress import StepTotals
 
 MAX_DELAY_SHARE = 0.9
 """A gated upload that is predicted to keep more of a paced one's delay is not tried."""
-MAX_WORK_DELAY_RATIO = 6
-"""Paced uploads have delayed jobs by 2 to 5 times the delay of their mean rank."""
 PROBE_PERIOD = 32
+"""The least number of commits from one upload in the mode that is not preferred to the next."""
+FIRST_PROBE_PERIOD = 8
+"""The same until that mode has a second sample, because the first may be an outlier."""
+PROBE_LOSS_SHARE = 0.01
+"""Probes of a much dearer mode are rarer, so that they add at most this share to the lost time."""
 
 
 class UploadModes:
@@ -36,10 +38,13 @@ class UploadModes:
         self._paced, self._gated = UploadSamples(), UploadSamples()
         self._model: UploadModel | None = None
         self._gated_prior_seconds = 0.0
-        self._generation, self._totals = 0, StepTotals()
-        self._unmatched_cycle: StepTotals | None = None
-        """With a paced upload that had no usable quiet steps before it."""
+        self._last_upload: tuple[int, int, UploadSamples | None] = (0, 0, None)
+        """The last commit's generation and step, and the samples that its delay belongs to."""
+        self._cycle: Cycle | None = None
+        """The last one of that generation."""
         self._commit_count = 0
+        self._last_commit_counts = {False: 0, True: 0}
+        """_commit_count after the last paced upload, and after the last gated one."""
 
     def add_commit(
         self,
@@ -48,30 +53,24 @@ class UploadModes:
         latencies: tuple[float, float],
         was_hurried: bool = False,
     ) -> None:
-        """reports are those of the ranks, from just before the commit."""
+        """reports are those of the ranks, from just before the commit.
+
+        Their snapshots have the steps of the previous upload, so a delay is known one commit late.
+        """
         self._update_model(reports)
-        snapshot = next(report.upload.snapshot for report in reports if report.upload)
-        is_first = snapshot.generation != self._generation
-        totals = StepTotals(*map(sum, zip(*(r.progress.totals for r in reports), strict=True)))
-        cycle = totals if is_first else totals.subtract_totals(self._totals)
-        unmatched, self._unmatched_cycle = self._unmatched_cycle, None
-        self._generation, self._totals = snapshot.generation, totals
+        snapshots = [report.upload.snapshot for report in reports if report.upload]
+        first, logs = snapshots[0], [s.step_log for s in snapshots if s.step_log]
+        generation, step, samples = self._last_upload
+        if first.generation != generation:
+            self._cycle = None
+        elif len(logs) == len(reports) and logs[0].first_step == step:
+            self._add_cycle(create_cycle(logs), samples)
         self._commit_count += 1
-        if quiet_count := cycle.step_count - cycle.busy_step_count:
-            # Steps that an upload has delayed would make an interval of steps seem longer.
-            quiet_seconds = cycle.work_seconds + cycle.exchange_seconds - cycle.busy_step_seconds
-            self.step_seconds = min(self.step_seconds, max(0.0, quiet_seconds / quiet_count))
-        if unmatched and not is_first and (sample := create_sample(unmatched, cycle, len(reports))):
-            self._paced.delays.append(sample)
-        if snapshot.held or was_hurried:
-            return
-        samples = self._gated if is_gated else self._paced
-        samples.latencies.append(latencies)
-        # A generation's first steps are slow for other reasons, such as page faults.
-        if not is_first and (sample := create_sample(cycle, cycle, len(reports))):
-            samples.delays.append(sample)
-        elif not (is_gated or samples.delays):
-            self._unmatched_cycle = cycle
+        samples = None if first.held or was_hurried else self._gated if is_gated else self._paced
+        self._last_upload = first.generation, first.step, samples
+        if samples:
+            samples.latencies.append(latencies)
+            self._last_commit_counts[is_gated] = self._commit_count
 
     def estimate_delay(self, is_gated: bool) -> float | None:
         """Return the seconds that such an upload delays the job, or None before any sample."""
@@ -79,15 +78,16 @@ class UploadModes:
             return None
         if is_gated:
             return self._gated.estimate_delay(self._gated_prior_seconds)
-        return self._paced.estimate_delay(self._get_paced_prior())
+        return self._paced.estimate_delay(self._model.paced_delay_seconds if self._model else 0.0)
 
     def choose_gated_seconds(self, loss: LossModel) -> float:
         """Return the longest duration of the next upload, or 0 if it is not gated."""
         self.prefers_gating = False
         if (model := self._model) is None or not model.paced_delay_seconds:
             return 0.0
-        paced_prior = UploadCosts(self._get_paced_prior(), model.fixed_seconds, model.fixed_seconds)
-        paced = self._paced.estimate_costs(paced_prior)
+        paced = self._paced.estimate_costs(
+            UploadCosts(model.paced_delay_seconds, model.fixed_seconds, model.fixed_seconds)
+        )
         factor = paced.delay_seconds / model.paced_delay_seconds
         # Where paced uploads cost more than predicted, hosts are contended, and all traffic does.
         step_delay = prior_step_delay = STEP_DELAY_SECONDS * max(1.0, factor)
@@ -102,18 +102,26 @@ class UploadModes:
         if predicted.delay_seconds >= MAX_DELAY_SHARE * paced.delay_seconds:
             return 0.0
         paced_fraction = loss.compute_lost_fraction(paced)
-        gated = self._gated.estimate_costs(predicted)
-        self.prefers_gating = loss.compute_lost_fraction(gated) < paced_fraction
+        gated_fraction = loss.compute_lost_fraction(self._gated.estimate_costs(predicted))
+        self.prefers_gating = gated_fraction < paced_fraction
         may_gain = self.prefers_gating or loss.compute_lost_fraction(predicted) < paced_fraction
-        is_probe = may_gain and self._commit_count % PROBE_PERIOD == 0
+        is_probe = may_gain and self._is_probe_due(*sorted((gated_fraction, paced_fraction)))
         return seconds if self.prefers_gating != is_probe else 0.0
 
-    def _get_paced_prior(self) -> float:
-        """With a free core, one sample of the mean rank's work shows that the model is too high."""
-        seconds = self._model.paced_delay_seconds if self._model else 0.0
-        if self._paced.delays:
-            return min(seconds, MAX_WORK_DELAY_RATIO * self._paced.estimate_work_delay())
-        return seconds
+    def _is_probe_due(self, preferred_fraction: float, other_fraction: float) -> bool:
+        count = self._commit_count - self._last_commit_counts[not self.prefers_gating]
+        if len((self._paced if self.prefers_gating else self._gated).latencies) < 2:
+            return count + 1 >= FIRST_PROBE_PERIOD
+        budget = PROBE_LOSS_SHARE * count * preferred_fraction
+        return count + 1 >= PROBE_PERIOD and other_fraction - preferred_fraction <= budget
+
+    def _add_cycle(self, cycle: Cycle | None, samples: UploadSamples | None) -> None:
+        if cycle:
+            # Steps that an upload has delayed would make an interval of steps seem longer.
+            self.step_seconds = min(self.step_seconds, cycle.quiet_step_seconds)
+            if samples:
+                samples.delays.append(cycle.compute_delay(self._cycle))
+            self._cycle = cycle
 
     def _update_model(self, reports: Sequence[AgentReport]) -> None:
         self.is_memory_bounded = any(report.is_memory_bounded for report in reports)

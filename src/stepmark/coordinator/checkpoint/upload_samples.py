@@ -1,66 +1,135 @@
-"""Measures the delay of uploads from the ranks' step totals. See journal/cost-estimator.md."""
+"""Measures the delay of uploads from the ranks' step logs. See journal/arrival-costs.md.
 
+Most of a step's noise is the *lead*: the time by which the last rank's work exceeds that of the
+rank at about the 99th percentile. So the delay of the *common* rest, which includes the exchange,
+counts in full, and that of the lead only as far as the samples tell it from noise.
+"""
+
+import heapq
+import math
 import statistics
 from collections import deque
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import NamedTuple, Self
 
 from stepmark.coordinator.checkpoint.upload_model import UploadCosts
-from stepmark.protocol.progress import StepTotals
+from stepmark.protocol.progress import StepLog
 
-SAMPLE_COUNT = 15
-TRIMMED_SHARE = 0.2
+SAMPLE_COUNT = 60
+LATENCY_SAMPLE_COUNT = 15
+TRIMMED_SHARE = 0.1
 """Of the samples, at each end."""
-MAX_PRIOR_RATIO = 4
-"""A single sample may be a straggler's, so it counts as at most this multiple of the prior."""
+LEADING_RANK_SHARE = 0.01
+SIGNIFICANT_ERROR_COUNT = 2
+"""A mean of this many standard errors may still be noise."""
 
 
-class UploadSample(NamedTuple):
-    work_delay_seconds: float
-    """Of the mean rank outside collectives: a lower bound of the job's delay, with less noise."""
-    step_delay_seconds: float
-    """Of whole steps, which the slowest rank and the exchange decide."""
+class StepParts(NamedTuple):
+    """A time of some steps, or their delay. The sum of both parts is the whole."""
+
+    common_seconds: float
+    lead_seconds: float
 
 
-def create_sample(busy: StepTotals, quiet: StepTotals, rank_count: int) -> UploadSample | None:
-    """Compare the steps of busy that overlapped a checkpoint with those of quiet that did not."""
-    quiet_count = quiet.step_count - quiet.busy_step_count
-    if min(quiet_count, busy.busy_step_count) < rank_count:
+def _compute_mean(parts: Sequence[StepParts]) -> StepParts:
+    return StepParts(*map(statistics.fmean, zip(*parts, strict=True)))
+
+
+class Cycle(NamedTuple):
+    """The steps of one upload, and the quiet ones after it. The times are those of a mean block."""
+
+    first_step: int
+    block_step_count: int
+    busy_count: int
+    quiet_count: int
+    busy: StepParts
+    quiet: StepParts
+
+    @property
+    def quiet_step_seconds(self) -> float:
+        return sum(self.quiet) / self.block_step_count
+
+    @property
+    def quiet_middle_step(self) -> float:
+        return self.first_step + self.block_step_count * (self.busy_count + self.quiet_count / 2)
+
+    def compute_delay(self, previous: Self | None) -> StepParts:
+        """A baseline between the quiet steps of previous and of this cycle cancels a drift."""
+        before, weight = self.quiet, 0.0
+        if previous and previous.block_step_count == self.block_step_count:
+            step_count = self.block_step_count * (self.busy_count + self.quiet_count) / 2
+            before = previous.quiet
+            weight = step_count / (self.quiet_middle_step - previous.quiet_middle_step)
+        return StepParts(
+            *(
+                self.busy_count * (busy - weight * earlier - (1 - weight) * later)
+                for busy, earlier, later in zip(self.busy, before, self.quiet, strict=True)
+            )
+        )
+
+
+def create_cycle(logs: Sequence[StepLog]) -> Cycle | None:
+    """logs is indexed by rank. Return None unless they have equal blocks, busy and quiet ones."""
+    first, busy_count = logs[0], max(log.busy_block_count for log in logs)
+    step_seconds = memoryview(first.step_seconds).cast("f").tolist()
+    shapes = {(log.first_step, log.block_step_count, len(log.work_seconds)) for log in logs}
+    if len(shapes) > 1 or not 0 < busy_count < len(step_seconds):
         return None
-    ratio = busy.busy_step_count / quiet_count
-    work_seconds = quiet.work_seconds - quiet.busy_work_seconds
-    step_seconds = quiet.work_seconds + quiet.exchange_seconds - quiet.busy_step_seconds
-    return UploadSample(
-        (busy.busy_work_seconds - ratio * work_seconds) / rank_count,
-        (busy.busy_step_seconds - ratio * step_seconds) / rank_count,
+    table = memoryview(b"".join([log.work_seconds for log in logs])).cast("f")
+    leading_count = 1 + math.ceil(LEADING_RANK_SHARE * len(logs))
+    blocks = []
+    for index, seconds in enumerate(step_seconds):
+        longest = heapq.nlargest(leading_count, table[index :: len(step_seconds)].tolist())
+        blocks.append(StepParts(seconds - longest[0] + longest[-1], longest[0] - longest[-1]))
+    return Cycle(
+        first.first_step,
+        first.block_step_count,
+        busy_count,
+        len(blocks) - busy_count,
+        _compute_mean(blocks[:busy_count]),
+        _compute_mean(blocks[busy_count:]),
     )
 
 
-def _compute_trimmed_mean(values: list[float]) -> float:
+def _trim_values(values: Sequence[float]) -> list[float]:
     """A median would ignore the expensive half of the uploads, and a mean no straggler."""
     count = max(1, int(TRIMMED_SHARE * len(values)))
-    return statistics.fmean(sorted(values)[count:-count])
+    return sorted(values)[count:-count]
+
+
+def _estimate_lead_delay(values: Sequence[float], common_seconds: float) -> float:
+    """Return the trimmed mean, shrunk towards 0 by its noise (Yuen's standard error).
+
+    The true value is expected to be as large as common_seconds, unless the samples prove it larger.
+    """
+    kept = _trim_values(values)
+    if len(kept) < 2:
+        return 0.0
+    mean, clipped = statistics.fmean(kept), [min(max(v, kept[0]), kept[-1]) for v in values]
+    noise = statistics.pvariance(clipped) * len(values) / (len(kept) * (len(kept) - 1))
+    signal = max(common_seconds**2, mean**2 - SIGNIFICANT_ERROR_COUNT**2 * noise)
+    return mean * signal / (signal + noise) if signal else 0.0
 
 
 class UploadSamples:
     """The recent uploads of one mode, also of earlier generations."""
 
     def __init__(self) -> None:
-        self.delays: deque[UploadSample] = deque(maxlen=SAMPLE_COUNT)
-        self.latencies: deque[tuple[float, float]] = deque(maxlen=SAMPLE_COUNT)
+        self.delays: deque[StepParts] = deque(maxlen=SAMPLE_COUNT)
+        self.latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         """The latency_seconds and the durable_seconds of UploadCosts."""
 
-    def estimate_work_delay(self) -> float:
-        return max(0.0, statistics.median(sample.work_delay_seconds for sample in self.delays))
-
     def estimate_delay(self, prior_seconds: float) -> float:
-        """The prior counts as one sample."""
-        if not self.delays:
-            return prior_seconds
-        columns = zip(*self.delays, strict=True)
-        if len(self.delays) == 1:
-            delay = min(max(0.0, *self.delays[0]), MAX_PRIOR_RATIO * prior_seconds)
-            return (prior_seconds + delay) / 2
-        return max(0.0, *(_compute_trimmed_mean([prior_seconds, *column]) for column in columns))
+        """The prior stands in for the first two samples, of which the lower counts.
+
+        A mode that seems too cheap is chosen and measured again, unlike one that seems too dear.
+        """
+        common = [delay.common_seconds for delay in self.delays]
+        if len(common) <= 2:
+            return max(0.0, min([*common, prior_seconds][:2]))
+        seconds = statistics.fmean(_trim_values(common))
+        seconds += _estimate_lead_delay([delay.lead_seconds for delay in self.delays], seconds)
+        return max(0.0, seconds)
 
     def estimate_costs(self, prior: UploadCosts) -> UploadCosts:
         latencies = map(statistics.median, zip(*self.latencies or [prior[1:]], strict=True))
