@@ -40,6 +40,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [shared-content.md](shared-content.md) | Storing the bytes that ranks have in common once |
 | [background-archive.md](background-archive.md) | Milestones, and archiving in the background |
 | [destination-claims.md](destination-claims.md) | One command for each destination; overwrites that survive a kill |
+| [archive-heartbeat.md](archive-heartbeat.md) | How a job tells the archive of a running job from that of a lost one |
 | [archive-trust.md](archive-trust.md) | The classes and functions that an archive may name |
 
 ## The cost of a checkpoint

@@ -12,11 +12,28 @@ There are two points of acceptance, because the nodes can compare a command with
 | Refused by | What stays as it was |
 |---|---|
 | The command, before it starts a node | Every byte. The checks precede the lease, and a new directory is removed again. |
-| The nodes, before the launch has completed a step | Every byte of each archive. The job's state, checkpoints, output, options and view of its archive. |
+| The nodes, before the launch has completed a step | Every byte of each archive. Every file of the run directory, apart from the logs, the lease and the two files of a vote. In those, the job's state, checkpoints, output, options and view of its archive. |
+| The same, in a local run that has converted the directory or added nodes | The votes too. The launcher puts the files back. |
 
-The second kind still writes `launch.json`, the ballot, the process ids and the launch's log: its events, its timeline and `Outcome.refusal`.
+The second kind still writes [the ballot](#why-the-ballot-is-written), the process ids and the launch's log: its events, its timeline and `Outcome.refusal`.
 `LaunchSection.cleared_outcome` already marked a launch as not yet accepted, but only after an outcome. It now does so for every job with a checkpoint, and
 `coordinator/archive/permission.py` derives from it whether a launch may write.
+
+## Why the ballot is written
+
+A refusal compares the command with the committed record. After a crash, no set of disks shows which record that is: a write may have reached a minority.
+Only a promise and a write-back decide it, and the promise also fences the previous launch's leader, which may only be paused. The other machines then learn the refusal from
+that record. Undoing a promise or an acceptance on some machines but not on others makes them old disk images, of which the protocol tolerates one. With a majority undone,
+the next leader would reuse the generation, so one version would have two contents. Agreeing on the undo needs another durable write, whose last message can be lost too.
+
+A local launcher holds every vote and outlives every node, so it can undo a launch. It does so only if the launch has changed more than the ballot. It keeps hard links
+before the start, and restores them unless a pin, a commit or an archive copy came between. Files return first and are deleted last, so after a crash each disk has what both of its votes name.
+For every other refusal, that would link all fragments at each launch, reuse a generation in the logs, and drop the refusal from `status`, to gain nothing that a command can show.
+
+Repairs do not wait for the acceptance, because a set-up may take an hour. So a refused launch of `node` commands that has other machines or domains than the record may move votes and fragments.
+
+`pin` and `rollback` are accepted, and must write. On a local run of 0.5.0 their nodes keep format 6, which has every field that they change. With the real 0.5.0, `checkpoints`,
+`status`, `verify` and a resume worked after both (checked by hand). The same for a whole unaccepted launch was rejected by reading: its repairs write fragments and fields that 0.5.0 would ignore.
 
 ## Options
 
@@ -39,5 +56,6 @@ A launch's first copy starts after its first step. An error in the set-up or in 
 
 ## Left
 
-- `--from-archive A --archive A` takes the archive from a job that still runs. The archive of a running job looks like that of a lost one.
+- Refused `node` commands still convert the directories of an earlier release, for the reason above. `test_refused_upgrade_of_machines_leaves_the_earlier_files[.]` is the expected failure.
+- A refused import leaves its new job in the new directory, so that the corrected command does not import again.
 - The store's owner is read in the background. If that takes longer than the first step, another job's URL fails the job instead of refusing the launch.

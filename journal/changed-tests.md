@@ -759,3 +759,10 @@ The three earlier scripts are still strict.
 transit, and now counts only streams that have sent one. Its limit is unchanged, and the change had no second reader.
 Another unit test failed once on Python 3.14 while `tests/known_bugs` ran beside it. That run was ended before it named the test, which by its position was in
 `tests/unit/parts` or `tests/unit/quorum`. The cause is unknown. The two sets of tests now run one after the other.
+
+## Refusals and notices
+
+| Test | Change |
+|---|---|
+| `test_refused_upgrade_keeps_the_earlier_files` | Replaced by `test_refused_upgrade_leaves_the_earlier_files`, which requires the files in place instead of in `before-upgrade`. A new test requires that backup of `node` commands. |
+| The script `refused_upgrade_converts_run` | It holds, and is replaced by those tests. |

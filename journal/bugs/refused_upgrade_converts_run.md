@@ -11,7 +11,9 @@ outcome.
 
 **Test.** `tests/fixtures/test_refused_upgrade.py`.
 
-**Cost.** The earlier release needs that `--dir`: the same command still fails. A file system without hard links gets a copy. `pin` and `rollback`
-convert without a backup.
+**Second fix.** A local launcher holds every disk, so it [puts the files back](../accepted-launches.md#why-the-ballot-is-written), and the tester's script holds. `pin` and `rollback` keep format 6,
+and leave a `before-upgrade` of older formats.
 
-**Open part.** `tests/known_bugs/operations/refused_upgrade_converts_run.py`, an expected failure, repeats the earlier release's unchanged command.
+**Cost.** A file system without hard links gets a copy.
+
+**Open part.** After refused `node` commands, the earlier release needs `before-upgrade` as its `--dir`.

@@ -20,10 +20,11 @@ from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.protocol.text import join_names
+from stepmark.quorum.envelope import RETAINED_VERSION
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.tolerance import Tolerance
 from stepmark.reader.job import Job
-from stepmark.reader.run_directory import is_copied_directory
+from stepmark.reader.run_directory import is_copied_directory, read_format_version
 from stepmark.reader.verify import check_checkpoint_readable
 
 POLL_SECONDS = 0.1
@@ -152,11 +153,11 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
         return
     view = job.get_view()
     worker_count = len(view.find_checkpoint(step).parts)
-    if not _has_ended(job.get_leader_status()):
+    if not _has_ended(status := job.get_leader_status()):
         raise UsageError("the job is running; end it with `stepmark stop` first")
     check_checkpoint_readable(view, step)
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
-    is_copy = run_dir and is_copied_directory(run_dir)
+    is_copy = _is_copied_job(status, run_dir)
     record = _edit_record(job, command, timeout)
     is_resized = worker_count != view.record.get_worker_count()
     print(f"the job resumes from step {step}" + f" with --workers {worker_count}" * is_resized)
@@ -169,8 +170,21 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
             "milestones included; to keep them, resume with another --archive"
         )
         print(escape_controls(message))
-        if not is_copy:  # The archive is that of the original.
+        if is_copy:
+            message = (
+                f"{archive.url} is unchanged, because this job's directories are copies; if the "
+                "original is gone, pass --from-step with --from-archive until the next commit"
+            )
+            print(escape_controls(message))
+        else:
             _note_rollback(record)
+
+
+def _is_copied_job(status: JobStatus, run_dir: Path | None) -> bool:
+    """A single machine of the original may have moved its directory."""
+    if flags := [node.is_copy for node in status.nodes if node.role == "storage"]:
+        return 2 * sum(flags) > len(flags)
+    return run_dir is not None and is_copied_directory(run_dir)
 
 
 def _note_rollback(record: ControlRecord) -> None:
@@ -178,7 +192,8 @@ def _note_rollback(record: ControlRecord) -> None:
     url = record.archive.url
     try:
         archive = Archive(open_external_directory(url, max_retries=2))
-        if archive.read_newest_record().job_id == record.job_id:
+        archived = archive.read_newest_record()
+        if archived.job_id == record.job_id and record.archive.is_descendant_of(archived.archive):
             archive.directory.write(format_rollback_note(record), b"\n")
     except Exception as error:  # fsspec backends share no base class.
         message = (
@@ -309,9 +324,14 @@ def _edit_record(job: Job, command: Command, timeout: float) -> ControlRecord:
         return job.get_view().record
     from stepmark.launch.launcher import SilentObserver, run_launch  # Slow to import.
     from stepmark.launch.plan import plan_local_cluster
+    from stepmark.launch.upgrade_backup import UpgradeBackup, describe_backup
 
     with ExitStack() as resources:
-        config = JobConfig(storage_nodes=MINIMUM_VOTERS)
+        config, observer = JobConfig(storage_nodes=MINIMUM_VOTERS), SilentObserver()
         plan = plan_local_cluster(resources, job.local_dir, config, 0, 1)
-        run_launch(plan, SilentObserver(), serve=lambda: serve_edit(plan.run_dir))
+        version = read_format_version(plan.run_dir)
+        plan.nodes = [replace(n, retains_format=version == RETAINED_VERSION) for n in plan.nodes]
+        if version < RETAINED_VERSION and (path := UpgradeBackup(plan, observer).keep_files()):
+            print(escape_controls(describe_backup(path)), file=sys.stderr)
+        run_launch(plan, observer, serve=lambda: serve_edit(plan.run_dir))
     return job.get_view().record

@@ -219,11 +219,11 @@ def run_machine(
 
 def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
     from stepmark.launch.launcher import run_launch  # Slow to import.
-    from stepmark.launch.upgrade_backup import UpgradeBackup
+    from stepmark.launch.upgrade_backup import UpgradeBackup, describe_backup
 
     try:
         with ProgressDisplay(ArchiveAdvice(plan.job, sys.argv[1:])) as display:
-            backup = UpgradeBackup(plan.run_dir, display)
+            backup = UpgradeBackup(plan, display)
             status = run_launch(plan, backup, keep_serving, is_terminating=is_terminating)
             display.show_variables(status)
             display.show_launch_warnings(status)
@@ -231,12 +231,13 @@ def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
     except KeyboardInterrupt:
         write_line(sys.stderr, "interrupted: the same command resumes from the last checkpoint")
         raise typer.Exit(128 + signal.SIGINT) from None
+    except UsageError:
+        plan.restore_launch_info()
+        raise
     if path := backup.end_launch(status):
-        message = (
-            f"{path} is the run directory as the earlier release has left it. To continue with "
-            "that release, pass it as --dir, on every machine. Otherwise delete it"
-        )
-        write_line(sys.stderr, escape_controls(message))
+        write_line(sys.stderr, escape_controls(describe_backup(path)))
+    if status.state == "failed" and (status.is_refusal or not status.generation):
+        plan.restore_launch_info()
     write_line(sys.stderr, "\n".join([*format_non_finite(status), format_status_line(status)]))
     if plan.job.archive_destination and status.archive and status.archive.is_abandoned:
         write_line(sys.stderr, escape_controls(status.archive.describe_abandonment()))

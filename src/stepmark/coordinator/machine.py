@@ -220,6 +220,12 @@ class CoordinatorMachine:
             and not group.has_failure()
         )
 
+    def get_archiving_record(self, now: float) -> ControlRecord | None:
+        """Return the committed record if this process leads a launch that uses its archive."""
+        leader = self.leader
+        is_archiving = leader and leader.archive.is_archive_in_use(leader.record)
+        return leader.record if leader and is_archiving and self._has_quorum(now) else None
+
     def needs_archive_read(self) -> bool:
         return self._campaign.needs_archive_read
 
@@ -335,6 +341,7 @@ class CoordinatorMachine:
             counters=counters | context.measurements.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
             superseded_launch_ids=campaign.unrecoverable.launch_ids,
+            is_refusal=bool(record and record.outcome and record.outcome.refusal),
         )
         status = status.add_variables(record) if record else status
         if final_record and (outcome := final_record.outcome):

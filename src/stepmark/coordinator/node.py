@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from stepmark.coordinator.archive.heartbeat_writer import HeartbeatWriter
 from stepmark.coordinator.connections import MachineConnections
 from stepmark.coordinator.events import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
@@ -65,13 +66,18 @@ def choose_tick_delays(
     return min(0.05, ADVANCE_GAP_FACTOR * duration_seconds), timeout
 
 
-def _read_import_source(job: JobConfig) -> tuple[ControlRecord | None, str]:
+def _read_import_source(
+    job: JobConfig, checks_destination: bool = False
+) -> tuple[ControlRecord | None, str]:
     """Return the record that a new job starts from, or why its archive cannot be read."""
     if not (job.create and job.archive_url):
         return None, ""
     from stepmark.parts.archive import read_import_record  # Slow to import.
+    from stepmark.parts.archive_heartbeat import check_import_destination
 
     try:
+        if checks_destination:
+            check_import_destination(job.archive_destination)
         return read_import_record(job.archive_url, job.archive_step), ""
     except Exception as error:  # Backends share no base class.
         return None, str(error) or repr(error)
@@ -86,6 +92,7 @@ class CoordinatorNode:
         if archive_error:
             logger.warning("this machine can only join a job that exists: %s", archive_error)
         self._is_reading_archive = False
+        self._archive_heartbeat = HeartbeatWriter(config.job.failure_timeout)
         self._machine = CoordinatorMachine(
             info,
             config.job,
@@ -178,7 +185,8 @@ class CoordinatorNode:
             self._is_reading_archive = False
             self._wake.set()
 
-        result = _read_import_source(self._config.job)
+        is_local = self._config.relay is None  # Its launcher has checked the destination.
+        result = _read_import_source(self._config.job, checks_destination=not is_local)
         loop.call_soon_threadsafe(self._machine.context.launch.set_archive_owner, None)
         loop.call_soon_threadsafe(apply_result, *result)
         if url := self._config.job.archive_destination:
@@ -199,6 +207,10 @@ class CoordinatorNode:
                 self._links.publish(action.message)
             else:
                 action.key.send(*action.messages)
+        if self._archive_heartbeat.is_due(now) and (
+            record := self._machine.get_archiving_record(now)
+        ):
+            self._archive_heartbeat.start_renewal(now, record)
 
     def _append_event(self, entry: dict[str, object]) -> None:
         if not self._config.owns_run_directory():

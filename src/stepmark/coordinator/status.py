@@ -192,6 +192,7 @@ def _describe_node(
         info.failure_domain,
         disk_error,
         launch_id=info.launch_id,
+        is_copy=info.is_copy,
     )
 
 

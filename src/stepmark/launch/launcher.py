@@ -183,6 +183,7 @@ def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
         has_quorum=False,
         superseded_launch_ids=status.superseded_launch_ids,
         finished_launch_ids=status.finished_launch_ids,
+        is_refusal=status.is_refusal,
         archive=status.archive or previous.archive,
     )
 

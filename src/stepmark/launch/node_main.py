@@ -25,6 +25,7 @@ from stepmark.protocol.descendants import compute_tag, kill_tagged, tag_descenda
 from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.packing import is_repair_agent
 from stepmark.protocol.process import bind_to_parent, call_at_parent_exit
+from stepmark.quorum.envelope import retain_earlier_format
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.sockets import receive_message
 
@@ -89,6 +90,7 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
         config.data_dir,
         has_target=config.job.target is not None,
         coordinator_address=config.coordinator_address,
+        is_copy=config.is_copy,
     )
     info = replace(info, job_id=config.job_id, join_digest=digest_join_list(config.coordinators))
     exit_code = 0
@@ -136,6 +138,8 @@ def main() -> None:
     signal.signal(signal.SIGTERM, report_sigterm)
     config = receive_message(launcher, msgspec.msgpack.Decoder(NodeConfig))
     logging.basicConfig(format=f"[{config.name.replace('%', '%%')}] %(message)s")
+    if config.retains_format:
+        retain_earlier_format()
     if config.role == "agent":  # As long as the launcher lives, it kills them instead.
         tag_descendants(tag := compute_tag(config.launch_id, os.getpid()))
         call_at_parent_exit(lambda: kill_tagged([tag]))

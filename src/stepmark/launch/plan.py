@@ -22,6 +22,7 @@ from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.launch.colocation import register_failure_domain
 from stepmark.parts.archive import read_import_record
+from stepmark.parts.archive_heartbeat import check_import_destination
 from stepmark.parts.external_directory import check_local_destination, normalize_url
 from stepmark.protocol.address_file import write_addresses
 from stepmark.protocol.config import (
@@ -40,6 +41,7 @@ from stepmark.reader.run_directory import (
     LAUNCH_NAME,
     TOKEN_NAME,
     LaunchFileRestorer,
+    is_copied_directory,
     list_known_machines,
     list_storage_directories,
     list_witness_directories,
@@ -91,6 +93,8 @@ class LaunchPlan:
     other_entries: tuple[Address, ...] = ()
     """Of --join, after `coordinators`."""
     relay: RelayEndpoint | None = None
+    previous_launch_info: bytes | None = None
+    """The content of LAUNCH_NAME before this plan replaced it."""
 
     def add_node(
         self,
@@ -180,9 +184,12 @@ class LaunchPlan:
         copy_threads = max(1, min(MAX_COPY_THREADS, cores_per_worker))
         self.coordinators = coordinators
         args_fingerprint = digest_arguments(format_arguments(self.job.args))
+        has_archive = bool(self.job.target and self.job.archive_destination)
+        is_copy = not has_archive and is_copied_directory(self.run_dir)
         self.nodes = [
             replace(
                 node,
+                is_copy=is_copy,
                 coordinators=coordinators,
                 copy_threads=copy_threads,
                 agent_count=max(1, agent_count),
@@ -192,6 +199,8 @@ class LaunchPlan:
             for node in self.nodes
         ]
         is_local = self.machine is None
+        with suppress(OSError):
+            self.previous_launch_info = (self.run_dir / LAUNCH_NAME).read_bytes()
         write_launch_info(
             self.run_dir,
             coordinators,
@@ -200,9 +209,15 @@ class LaunchPlan:
             self.credentials,
             self.failure_domains,
             self.nodes[0].coordinator_address,
-            has_archive=self.job.archive_destination is not None,
+            is_copy,
         )
         self.lease.set_file_restorer(LaunchFileRestorer(self.run_dir).restore_files)
+
+    def restore_launch_info(self) -> None:
+        """Call it after a refusal, so that no mistaken token, address or failure domain stays."""
+        if self.previous_launch_info is not None and self.lease.marker_path.exists():
+            with suppress(OSError):
+                replace_file(self.run_dir / LAUNCH_NAME, self.previous_launch_info)
 
 
 @dataclass(frozen=True)
@@ -231,6 +246,7 @@ def plan_local_cluster(
     if job.target and job.archive_url and not (run_dir / CREATED_NAME).exists():
         read_import_record(job.archive_url, job.archive_step)
         _check_branch_archive(job)
+        check_import_destination(job.archive_destination)
     run_dir = _lock_run_directory(resources, run_dir, job, is_local=True)
     lease = _acquire_lease(resources, run_dir)
     token_file = run_dir / TOKEN_NAME
@@ -372,8 +388,8 @@ def _check_branch_archive(job: JobConfig) -> None:
     if job.archive_step is not None and url and normalize_url(url) == job.archive_destination:
         raise UsageError(
             f"--from-step starts another job, which would take {job.archive_destination} from the "
-            "job that writes it; omit --archive or pass another one. To continue the archived job "
-            "instead, pass --from-archive without --from-step"
+            "job that writes it; omit --archive or pass another one. Unless that job was rolled "
+            "back since its last copy, --from-archive without --from-step continues it instead"
         )
 
 

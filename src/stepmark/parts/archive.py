@@ -272,8 +272,8 @@ def read_import_record(url: str, step: int | None) -> ControlRecord:
     if rollback:
         raise UsageError(
             f"{rollback} to {url}, which has step {record.get_committed_step()}; choose one of "
-            "the steps that `stepmark checkpoints --archive` lists with --from-step. If only a "
-            "copy of the job was rolled back, delete the archive's files rollback.*"
+            "the steps that `stepmark checkpoints --archive` lists with --from-step, which starts "
+            "another job and so needs another --archive, or none"
         )
     return record
 

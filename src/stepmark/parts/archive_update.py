@@ -31,6 +31,7 @@ from stepmark.parts.archive import (
     list_rollback_notes,
     parse_copy_id,
 )
+from stepmark.parts.archive_heartbeat import check_writer_has_ended, list_other_heartbeats
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, Chunk, ExternalDirectory
 from stepmark.protocol.archive import (
     ArchiveInventory,
@@ -163,6 +164,7 @@ class ArchiveUpdate:
         self._check_not_fenced(sizes)
         obsolete = self._list_older_files(sizes, RECORD_NAME)
         obsolete += list_rollback_notes(sizes).keys() - list_rollback_notes(sizes, record).keys()
+        obsolete += list_other_heartbeats(sizes, self._id.job_id)
         for name in sorted(files.keys() - set(map(get_file_name, record.iterate_objects()))):
             if self._may_prune(name):
                 obsolete.append(f"{OBJECT_DIRECTORY}/{name}")
@@ -173,12 +175,12 @@ class ArchiveUpdate:
     def _may_prune(self, name: str) -> bool:
         return COMMAND_COPY < parse_copy_id(name.removesuffix(PARTIAL_SUFFIX)) <= self._id
 
-    def _verify_object(self, stored: StoredObject) -> None:
-        def handle_chunk() -> None:
-            self._check_cancelled()
-            self._report_progress()
+    def _handle_progress(self) -> None:
+        self._check_cancelled()
+        self._report_progress()
 
-        self._archive.verify_object(stored, handle_chunk)
+    def _verify_object(self, stored: StoredObject) -> None:
+        self._archive.verify_object(stored, self._handle_progress)
 
     def _choose_epoch(self, sizes: Mapping[str, int], base: ControlRecord) -> int:
         ids = sorted(list_copy_ids(sizes, RECORD_NAME) + list_copy_ids(sizes, WRITER_NAME))
@@ -189,6 +191,7 @@ class ArchiveUpdate:
         is_superseded = any(copy_id.job_id == self._id.job_id for copy_id in ids)
         if is_superseded or base is _EMPTY_RECORD:
             raise self._create_other_job_error()
+        check_writer_has_ended(self._directory, self._handle_progress)
         return ids[-1].epoch + 1
 
     def _list_unless_fenced(self) -> dict[str, int]:

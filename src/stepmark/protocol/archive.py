@@ -123,7 +123,8 @@ class ArchiveOwner(NamedTuple):
         if self.job_id != record.job_id:
             return (
                 f"{describe_other_owner(url)}. To continue the archived job instead, "
-                "pass its --dir, or --from-archive with an empty --dir and without --from-step"
+                "pass its --dir. Unless it was rolled back since its last copy, --from-archive "
+                "with an empty --dir and without --from-step does too"
             )
         is_known = self.untracked_time in (None, *list_commit_times(record))
         return "" if is_known else describe_untracked_history(url)

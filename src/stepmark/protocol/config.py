@@ -202,6 +202,10 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     """The descriptor that read_coordinators reads. A local cluster has none."""
     lease_marker: str | None = None
     """See DirectoryLease.marker_path."""
+    is_copy: bool = False
+    """See LaunchInfo."""
+    retains_format: bool = False
+    """The node only applies an edit, which must not convert a directory of the last release."""
 
     def owns_run_directory(self) -> bool:
         """A node may outlive its suspended launcher's directory, whose path another job gets."""

@@ -74,6 +74,7 @@ class NodeStatus(Struct, frozen=True):
     """Of an agent: "memory", or "disk" if it keeps only one snapshot buffer in memory."""
     snapshot_disk_error: str = ""
     """Why that disk holds no snapshots."""
+    is_copy: bool = False
 
 
 class RankTimes(Struct, frozen=True):
@@ -230,6 +231,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """The leader proposed its committed outcome after it had received these clients' commands."""
     finished_launch_ids: tuple[int, ...] = ()
     """finished: the launchers that took part. The command of any other one has run no step."""
+    is_refusal: bool = False
+    """failed: the launch was never accepted, so the job is as it was."""
 
     def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
         """error is that of a copy which the leader is still retrying."""

@@ -13,20 +13,30 @@ from stepmark.quorum.record import ControlRecord
 MAGIC = b"STEPMARK"
 FORMAT_VERSION = 7
 """Apart from the record's sections in version 6, each version only adds fields with defaults."""
+RETAINED_VERSION = 6
+"""Its release ignores the fields that FORMAT_VERSION adds, and no edit of the record needs them."""
 _PREFIX = struct.Struct("<8sII")
 _CHECKSUM_BYTES = 8
 ValueT = TypeVar("ValueT")
+_is_format_retained = False
+
+
+def retain_earlier_format() -> None:
+    """Write RETAINED_VERSION from now on. Only for a process that applies a pin or a rollback."""
+    global _is_format_retained
+    _is_format_retained = True
 
 
 def encode_envelope(value: object) -> bytes:
     body = msgspec.msgpack.encode(value)
-    content = _PREFIX.pack(MAGIC, FORMAT_VERSION, len(body)) + body
+    version = RETAINED_VERSION if _is_format_retained else FORMAT_VERSION
+    content = _PREFIX.pack(MAGIC, version, len(body)) + body
     return content + xxhash.xxh3_64_digest(content)
 
 
-def has_earlier_format(data: bytes) -> bool:
+def get_format_version(data: bytes) -> int | None:
     is_envelope = len(data) >= _PREFIX.size and data.startswith(MAGIC)
-    return is_envelope and _PREFIX.unpack_from(data)[1] < FORMAT_VERSION
+    return _PREFIX.unpack_from(data)[1] if is_envelope else None
 
 
 def decode_envelope(data: bytes, value_type: type[ValueT]) -> ValueT:

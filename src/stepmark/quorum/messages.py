@@ -41,6 +41,8 @@ class NodeInfo(Struct, frozen=True, array_like=True, gc=False):
     """Where its launcher runs a coordinator, or would. None in a local cluster."""
     kernel_id: KernelId | None = None
     """Of a `node` command's storage node."""
+    is_copy: bool = False
+    """Its run directory is a copy, so the record's archive is that of the original."""
 
     @property
     def is_in_local_cluster(self) -> bool:

@@ -12,10 +12,10 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.files import replace_file
 from stepmark.protocol.process import read_stat_fields
 from stepmark.protocol.text import get_natural_order
-from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.envelope import FORMAT_VERSION, decode_envelope, get_format_version
 from stepmark.quorum.record import ControlRecord
 from stepmark.reader.lease import find_remote_holder
-from stepmark.storage.control_files import read_state
+from stepmark.storage.control_files import STATE_FILE, read_state
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address
 from stepmark.transport.tokens import read_secret
@@ -72,7 +72,7 @@ def write_launch_info(
     credentials: Credentials,
     failure_domains: dict[str, str] | None = None,
     machine_address: Address | None = None,
-    has_archive: bool = False,
+    is_copy: bool = False,
 ) -> None:
     pid = os.getpid()
     info = LaunchInfo(
@@ -87,7 +87,7 @@ def write_launch_info(
         run_dir.stat().st_ino,
         failure_domains or {},
         machine_address,
-        is_copy=not has_archive and is_copied_directory(run_dir),
+        is_copy,
     )
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 
@@ -183,6 +183,21 @@ def count_nodes_per_disk(run_dir: Path) -> int | None:
         with suppress(FileNotFoundError):
             counts[path.stat().st_dev] += 1
     return max(counts.values(), default=None)
+
+
+def read_format_version(run_dir: Path) -> int:
+    """Return the newest format of the nodes' votes, or the current one if none is readable."""
+    versions = []
+    for directory in list_node_directories(run_dir):
+        with suppress(OSError):  # The node reports an unreadable file itself.
+            versions.append(get_format_version((directory / STATE_FILE).read_bytes()))
+    return max(filter(None, versions), default=FORMAT_VERSION)
+
+
+def list_node_directories(run_dir: Path) -> list[Path]:
+    """Return those of the storage nodes and witnesses, of a local run or of one machine."""
+    paths = [path for path in (run_dir / "storage", run_dir / "witness") if path.is_dir()]
+    return paths + list_storage_directories(run_dir) + list_witness_directories(run_dir)
 
 
 def list_storage_directories(run_dir: Path) -> list[Path]:

@@ -2,14 +2,16 @@
 
 import os
 import shutil
+from collections.abc import Mapping
 from pathlib import Path
 
-from stepmark.files import sync_directory
+from stepmark.files import create_directory, replace_file, sync_directory
 from stepmark.quorum.record import Version
 from stepmark.storage.control_files import COMMITTED_FILE, STATE_FILE
 from stepmark.storage.manifest_directory import MANIFEST_DIRECTORY
 
 _LATE_PREFIX = "backup-late-"
+_DIRECTORY_NAMES = (MANIFEST_DIRECTORY, "fragments")
 
 
 def create_backup(
@@ -36,13 +38,39 @@ def create_backup(
 
 def link_node_files(data_dir: Path, new_dir: Path) -> None:
     new_dir.mkdir(mode=0o700)
-    for name in (STATE_FILE, COMMITTED_FILE, MANIFEST_DIRECTORY, "fragments"):
+    for name in (STATE_FILE, COMMITTED_FILE, *_DIRECTORY_NAMES):
         if (data_dir / name).is_dir():
             shutil.copytree(data_dir / name, new_dir / name, copy_function=_link_file)
             sync_directory(new_dir / name)
         elif (data_dir / name).exists():
             _link_file(str(data_dir / name), str(new_dir / name))
     sync_directory(new_dir)
+
+
+def restore_node_files(data_dirs: Mapping[Path, Path]) -> None:
+    """Put back what link_node_files has kept in each key. No node of the job may be running.
+
+    After a crash, each disk has its old or its new vote, and the files that both votes name.
+    """
+    pairs = [(old / n, new / n) for old, new in data_dirs.items() for n in _DIRECTORY_NAMES]
+    for saved_dir, directory in pairs:
+        for path in saved_dir.glob("*"):
+            if not (directory / path.name).exists():
+                create_directory(directory)
+                _link_file(str(path), str(directory / path.name))
+        if directory.exists():
+            sync_directory(directory)
+    for saved_dir, data_dir in data_dirs.items():
+        (data_dir / COMMITTED_FILE).unlink(missing_ok=True)
+        for name in (STATE_FILE, COMMITTED_FILE):
+            if (saved_dir / name).exists():
+                replace_file(data_dir / name, (saved_dir / name).read_bytes())
+    for saved_dir, directory in pairs:
+        for path in directory.glob("*"):
+            if not (saved_dir / path.name).exists():
+                path.unlink()
+        if directory.exists() and not saved_dir.exists():
+            directory.rmdir()
 
 
 def _link_file(source: str, target: str) -> None:

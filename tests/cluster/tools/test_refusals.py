@@ -20,6 +20,7 @@ TARGET = f"{counting_job.__file__}:train_with_control_files"
 RUN = f"run {TARGET} --storage-nodes 3 --checkpoint-steps 10 --workers"
 NODE = f"node {TARGET} --workers 1 --join 127.0.0.1 --token-file token --create --bind 127.0.0.1"
 ARGUMENTS = "-- 30 ."
+VOTE_NAMES = ("/control", "/committed")
 
 REFUSALS_BEFORE_THE_START = {
     f"{RUN} 1 --dir machine {ARGUMENTS}": "resume that job with `stepmark node`",
@@ -114,12 +115,20 @@ def read_tree(directory):
     return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
 
 
+def read_job_files(run_dir):
+    """Leave out the logs, and the lease that excludes a second launcher."""
+    files = {str(p.relative_to(run_dir)): data for p, data in read_tree(run_dir).items() if data}
+    pattern = re.compile(r"events\.jsonl|logs/|log-entries/|lease/")
+    return {name: data for name, data in files.items() if not pattern.match(name)}
+
+
 def describe_job(run_dir):
     """Leave out the election and the launch's log: its message, its failure and its times."""
     with closing(Job.open_directory(run_dir)) as job:
         record, status = job.get_view().record, job.get_status()
-    archive = status.archive
+    archive, files = status.archive, read_job_files(run_dir)
     return (
+        {name: data for name, data in files.items() if not name.endswith(VOTE_NAMES)},
         (status.state, status.workers, record.finished, record.launch.options, record.voters),
         (record.checkpoints, record.outputs, record.index.resizes, record.index.environment),
         (archive.url, archive.step, archive.error, record.archive.published_sequence),
@@ -158,6 +167,16 @@ def test_refusal_by_the_nodes_changes_only_the_log(directory, name, options, exp
         expected_summary = (status["state"], str(status["committed_step"]))
         for location in (["--dir", name], ["--events", f"{name}/events.jsonl"]):
             assert read_report_summary(directory, *location) == expected_summary
+
+
+def test_refused_launch_keeps_none_of_the_nodes_that_it_has_added(directory):
+    expected_files = read_job_files(directory / "run")
+    command = f"{RUN} 1 --dir run --storage-nodes 7 --coordinators 3 -- 40 ."
+    assert run_command(*command.split(), check=False).returncode == 1
+    assert read_job_files(directory / "run") == expected_files
+    assert len(list(directory.glob("run/storage-*"))) == 3
+    run_command(*f"{RUN} 1 --dir run --storage-nodes 4 {ARGUMENTS}".split())
+    assert [path.name for path in directory.glob("run/.*")] == []
 
 
 def test_refused_import_continues_the_archive_once_it_is_corrected(directory):
@@ -199,6 +218,10 @@ def test_import_of_a_discarded_step_needs_from_step(directory):
     assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
     with pytest.raises(StepmarkError, match=f"rolled back to step {step}.*--from-step"):
         read_command_output(*f"{RUN} 1 --dir new --from-archive archive {ARGUMENTS}".split())
+    command = f"{RUN} 1 --dir new --from-archive archive --archive archive"
+    for options, text in [("", "needs another --archive"), ("--from-step 30", "Unless that job")]:
+        with pytest.raises(StepmarkError, match=text):
+            read_command_output(*f"{command} {options} {ARGUMENTS}".split())
     run_command(*f"{RUN} 1 --dir new --from-archive archive --from-step 30 {ARGUMENTS}".split())
     run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
     assert read_archive_record("archive").finished and not list(directory.glob("archive/rollback*"))

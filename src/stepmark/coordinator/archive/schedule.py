@@ -70,6 +70,11 @@ class ArchiveSchedule:
         is_needed = self._url and has_checkpoint and not self._is_deferred(record)
         return bool(is_needed and not record.archive.is_final and self._permission.may_copy(record))
 
+    def is_archive_in_use(self, record: ControlRecord) -> bool:
+        """Whether the job has written to its URL, and this launch will write there again."""
+        state = record.archive
+        return state.url == self._url and bool(state.published_sequence) and self.is_pending(record)
+
     def check_owner(self, record: ControlRecord) -> None:
         """Raise UsageError if a launch starts with a URL that holds another job or history."""
         owner, state = self._context.launch.take_archive_owner(record), record.archive

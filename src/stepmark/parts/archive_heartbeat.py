@@ -1,0 +1,109 @@
+"""Tells the archive of a job that runs from that of a lost one. See journal/archive-heartbeat.md.
+
+The leader of an accepted launch keeps rewriting one file. Another job continues the archive only
+if the archive has that launch's outcome, or once the file has stayed unchanged for its timeout.
+"""
+
+import struct
+import time
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from typing import NamedTuple
+
+from stepmark.errors import CorruptionError, UsageError
+from stepmark.parts.archive import RECORD_NAME, WRITER_NAME, Archive, list_copy_ids
+from stepmark.parts.external_directory import ExternalDirectory, open_external_directory
+from stepmark.quorum.record import ControlRecord
+
+HEARTBEAT_PREFIX = "heartbeat."
+EXPIRY_INTERVALS = 4
+"""An interval is one failure timeout, so the file outlasts a change of the leader."""
+MAX_TIMEOUT_SECONDS = 600.0
+POLLS_PER_TIMEOUT = 20
+_LAYOUT = struct.Struct("<QQQ")
+
+
+class _Heartbeat(NamedTuple):
+    first_generation: int
+    """Of the writer's launch."""
+    timeout_milliseconds: int
+    unix_nanoseconds: int
+
+
+def write_heartbeat(
+    directory: ExternalDirectory, record: ControlRecord, interval_seconds: float
+) -> None:
+    """Write nothing unless record's job is the archive's newest writer."""
+    if _find_writer(directory.list_sizes()) != record.job_id:
+        return
+    timeout_milliseconds = round(1000 * EXPIRY_INTERVALS * interval_seconds)
+    heartbeat = _Heartbeat(record.launch.first_generation, timeout_milliseconds, time.time_ns())
+    directory.write(f"{HEARTBEAT_PREFIX}{record.job_id}", _LAYOUT.pack(*heartbeat))
+
+
+def check_writer_has_ended(
+    directory: ExternalDirectory,
+    handle_poll: Callable[[], None] = lambda: None,
+    may_compare_clocks: bool = False,
+) -> None:
+    """Raise UsageError if the archive's newest writer runs. It only reads, but may block.
+
+    With may_compare_clocks, the file's age shortens the wait, so a later check must follow.
+    """
+    job_id = _find_writer(directory.list_sizes())
+    first = _read_heartbeat(directory, job_id)
+    if first is None or _has_outcome(directory, job_id, first):
+        return
+    timeout = min(first.timeout_milliseconds / 1000, MAX_TIMEOUT_SECONDS)
+    age_seconds = max(0.0, time.time() - first.unix_nanoseconds / 1e9) * may_compare_clocks
+    deadline = time.monotonic() + timeout - age_seconds
+    while time.monotonic() < deadline:
+        time.sleep(timeout / POLLS_PER_TIMEOUT)
+        handle_poll()
+        if _read_heartbeat(directory, job_id) != first:
+            raise UsageError(
+                f"{directory.url} is the archive of a job that still runs; "
+                "end that job first, or pass another --archive"
+            )
+
+
+def check_import_destination(url: str | None) -> None:
+    """Call it before a job with --from-archive is created. Its first copy checks again."""
+    with suppress(OSError, CorruptionError):  # That copy reports it.
+        if url:
+            check_writer_has_ended(open_external_directory(url, 2), may_compare_clocks=True)
+
+
+def list_other_heartbeats(names: Collection[str], job_id: int) -> list[str]:
+    own_name = f"{HEARTBEAT_PREFIX}{job_id}"
+    return [
+        name
+        for name in sorted(names)
+        if name.startswith(HEARTBEAT_PREFIX)
+        and name.removeprefix(HEARTBEAT_PREFIX).isdecimal()
+        and name != own_name
+    ]
+
+
+def _find_writer(names: Collection[str]) -> int:
+    """Return its job id, or 0."""
+    copy_ids = list_copy_ids(names, RECORD_NAME) + list_copy_ids(names, WRITER_NAME)
+    return max(copy_ids).job_id if copy_ids else 0
+
+
+def _read_heartbeat(directory: ExternalDirectory, job_id: int) -> _Heartbeat | None:
+    buffer = bytearray(_LAYOUT.size)
+    try:
+        directory.read_into(f"{HEARTBEAT_PREFIX}{job_id}", memoryview(buffer))
+    except FileNotFoundError:
+        return None
+    return _Heartbeat(*_LAYOUT.unpack(buffer))
+
+
+def _has_outcome(directory: ExternalDirectory, job_id: int, heartbeat: _Heartbeat) -> bool:
+    """A resumed job's archive shows the previous launch's outcome until its next copy."""
+    if not list_copy_ids(directory.list_sizes(), RECORD_NAME):
+        return False
+    record = Archive(directory).read_newest_record()
+    is_current = record.launch.first_generation >= heartbeat.first_generation
+    return record.job_id == job_id and is_current and record.outcome is not None

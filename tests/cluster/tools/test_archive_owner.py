@@ -1,0 +1,136 @@
+"""Neither a job from an archive nor a copy of a job changes the archive of the original."""
+
+import shutil
+import threading
+from contextlib import contextmanager
+
+import pytest
+
+from stepmark.errors import UsageError
+from stepmark.parts.archive import Archive, read_archive_record
+from stepmark.parts.archive_heartbeat import check_import_destination, write_heartbeat
+from stepmark.parts.external_directory import open_external_directory
+from stepmark.protocol.archive import create_origin_state
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.record import Outcome
+from stepmark.reader.run_directory import read_job_id
+from tests.cluster.acceptance.machines import Machines
+from tests.cluster.harness import run_command, wait_until
+from tests.cluster.tools.test_archive_writers import list_files, list_steps, start_copy
+from tests.cluster.tools.test_refusals import TARGET, read_job_files, read_tree
+
+ANY_INTERVAL_SECONDS = 100.0
+"""A check that waited for its timeout would exceed the test's."""
+
+
+@pytest.fixture
+def machines(tmp_path):
+    machines = Machines(tmp_path, host_count=3)
+    yield machines
+    machines.kill()
+
+
+def create_archive(path, **launch_fields):
+    """Return its directory and its record, which has the job id 7."""
+    start_copy(directory := open_external_directory(str(path)), 7, 1)()
+    record = Archive(directory).read_newest_record().replace_launch(**launch_fields)
+    next(path.glob("record.*")).write_bytes(encode_envelope(record))
+    return directory, record
+
+
+@contextmanager
+def renew_heartbeat(directory, record):
+    """The first write has ended on entry, and the last on exit."""
+
+    def write_periodically():
+        while not has_ended.wait(0.05):
+            write_heartbeat(directory, record, 5.0)
+
+    write_heartbeat(directory, record, 5.0)
+    has_ended = threading.Event()
+    (thread := threading.Thread(target=write_periodically)).start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("outcome", [None, Outcome("stopped")], ids=["first launch", "resumed"])
+def test_copy_does_not_take_the_archive_of_a_job_that_runs(tmp_path, outcome):
+    directory, record = create_archive(tmp_path, first_generation=1, outcome=outcome)
+    running = record.replace_launch(first_generation=1 + bool(outcome))
+    expected_files = {*list_files(directory), "heartbeat.7"}
+    with renew_heartbeat(directory, running), pytest.raises(UsageError, match="still runs"):
+        start_copy(directory, 8, 2, create_origin_state(record))
+    assert list_files(directory) == expected_files
+
+
+@pytest.mark.parametrize("outcome", [None, Outcome("stopped")], ids=["lost", "stopped"])
+def test_copy_takes_the_archive_of_a_job_that_has_ended(tmp_path, outcome):
+    directory, record = create_archive(tmp_path, first_generation=1, outcome=outcome)
+    write_heartbeat(directory, record, ANY_INTERVAL_SECONDS if outcome else 0.01)
+    start_copy(directory, 8, 2, create_origin_state(record))()
+    write_heartbeat(directory, record, 0.01)
+    assert list_steps(directory) == [1, 2] and not list(tmp_path.glob("heartbeat*"))
+
+
+def test_import_does_not_wait_for_an_old_heartbeat(tmp_path, monkeypatch):
+    directory, record = create_archive(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr("time.time_ns", lambda: 0)
+        write_heartbeat(directory, record, ANY_INTERVAL_SECONDS)
+    monkeypatch.setattr("stepmark.parts.archive_heartbeat.time.sleep", pytest.fail)
+    check_import_destination(directory.url)
+
+
+def test_heartbeat_is_not_written_to_an_absent_mount(tmp_path):
+    _, record = create_archive(tmp_path / "archive")
+    write_heartbeat(open_external_directory(str(tmp_path / "mount")), record, 1.0)
+    assert not (tmp_path / "mount").exists()
+
+
+def test_import_into_the_archive_of_a_running_job_is_refused(cluster, machines, tmp_path):
+    archive, options = tmp_path / "archive", {"storage_nodes": 3, "checkpoint_steps": 10}
+    (tmp_path / "pause-15").touch()
+    cluster.start(TARGET, 30, tmp_path, workers=1, **options, archive=archive)
+    wait_until(lambda: list(archive.glob("heartbeat.*")), cluster.read_log)
+    flags = ["--from-archive", archive, "--archive", archive]
+    machines.start(range(3), *flags, workers=1)
+    command = ["run", TARGET, "--workers", 1, "--dir", tmp_path / "new", *flags, "--", 30, tmp_path]
+    result = run_command(*command, check=False)
+    assert result.returncode == 2 and b"a job that still runs" in result.stderr
+    assert not (tmp_path / "new").exists()
+    machines.wait(1)
+    assert "a job that still runs" in machines.read_logs()
+    (tmp_path / "pause-15").unlink()
+    cluster.wait()
+    assert read_archive_record(str(archive)).job_id == read_job_id(cluster.run_dir)
+
+
+def test_only_a_rollback_of_the_original_machines_marks_the_archive(machines, tmp_path):
+    archive = tmp_path / "archive"
+    options = ("--create", "--checkpoint-steps", 4, "--keep-checkpoints", 100, "--archive", archive)
+    machines.start(range(3), *options, workers=1)
+    machines.wait(0)
+    expected_tree = read_tree(archive)
+    expected_files = read_job_files(tmp_path / machines.hosts[0])["launch.json"]
+    machines.start(range(3), "--failure-domain", "mistake", "--stop-at-step", 1, workers=1)
+    machines.wait(1)
+    assert read_job_files(tmp_path / machines.hosts[0])["launch.json"] == expected_files
+    for host in machines.hosts:
+        shutil.copytree(tmp_path / host, tmp_path / "copy" / host)
+    for machines.root in (tmp_path / "copy", tmp_path):
+        assert read_tree(archive) == expected_tree
+        machines.start(range(3), "--archive", archive, has_target=False)
+        machines.wait_for_storage_nodes(range(3))
+        machines.call("rollback", "--step", 4)
+        machines.kill()
+    assert len(list(archive.glob("rollback.*"))) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_copy_of_a_running_job_does_not_take_its_archive(tmp_path):
+    directory, record = create_archive(tmp_path, first_generation=1)
+    with renew_heartbeat(directory, record), pytest.raises(UsageError, match="still runs"):
+        start_copy(directory, record.job_id, 2)
