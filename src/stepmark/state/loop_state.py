@@ -6,7 +6,7 @@ import re
 import sys
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -72,6 +72,9 @@ from stepmark.state.variables.positions import check_positions, find_variable_or
 from stepmark.state.variables.shared_memory import list_separated_names
 from stepmark.state.variables.state_objects import StateObjects
 from stepmark.state.variables.step_locals import decode_numbers, locate_loop, read_step_locals
+
+if TYPE_CHECKING:
+    from stepmark.state.resharding.gradients import GradientGuard
 
 BatchT = TypeVar("BatchT")
 NO_DECLARATIONS = Declarations()
@@ -154,6 +157,7 @@ class LoopState:
         self._saved_digests: dict[str, int | None] | None = None
         self._saved_location = ""
         self._saved_callables: dict[str, str] = {}
+        self._gradient_guard: GradientGuard | None = None
         self._placeholders: dict[str, Any] = {}
         self._list_verified_objects = list_verified_objects
         self._loaders: dict[str, Any] = {}
@@ -203,12 +207,13 @@ class LoopState:
         )
         if resize:
             resize.finish_restore(self._state)
+            self._gradient_guard = resize.gradient_guard
         structure = restore.structure
         if structure.program != origins.program:
             self._gradient_flags.apply_changes(structure, origins.objects, self._consent)
             if structure.outlines and not self._consent.keeps_saved_values:
                 check_name_orders(structure.name_orders, self._name_orders, origins)
-                check_schedules(structure.schedule_digests, self._schedule_digests)
+                check_schedules(structure.schedule_digests, self._schedule_digests, origins.objects)
         if get_version(buffer) <= RELEASED_VERSION and not self._is_release_accepted:
             self._earlier_arrays = list_created_arrays(structure)
         graph = self._read_state().graph
@@ -246,8 +251,8 @@ class LoopState:
 
         def iterate_batches() -> Iterator[BatchT]:
             self.start_loop(get_iterator())
-            if self._saved_callables:
-                yield from itertools.islice(batches, 1)
+            if self._saved_callables or self._gradient_guard:
+                yield from map(self._begin_first_step, itertools.islice(batches, 1))
                 self.check_first_step()
             yield from batches
 
@@ -260,8 +265,16 @@ class LoopState:
         if self._initial_callables is None:
             self._start_loop(iterator)
 
+    def _begin_first_step(self, batch: BatchT) -> BatchT:
+        if self._gradient_guard:
+            self._gradient_guard.begin_first_step()
+        return batch
+
     def check_first_step(self) -> None:
         """Call it after a step. The first may install the snapshot's hooks and functions again."""
+        if guard := self._gradient_guard:
+            self._gradient_guard = None
+            guard.end_first_step()
         if saved_callables := self._saved_callables:
             self._saved_callables = {}
             owners = self._origins.list_owners(self._read_state().graph)

@@ -191,9 +191,30 @@ def test_changed_schedule_replaces_a_positive_rate():
 @pytest.mark.parametrize("is_sequential", [False, True])
 @pytest.mark.parametrize("name", CONSTANT_SCHEDULES)
 def test_changed_function_at_a_positive_rate_is_refused(name, is_sequential):
-    worker = LocalWorker(2, [1], accepted_changes=["state:scheduler"])
+    worker = LocalWorker(3, [1 + is_sequential], accepted_changes=["state:scheduler"])
     with pytest.raises(MismatchError, match=FUNCTION_REFUSAL):
         worker.run_job(list_rates, CONSTANT_SCHEDULES[name], 4, is_sequential)
+
+
+@pytest.mark.parametrize("is_sequential", [False, True])
+@pytest.mark.parametrize("name", CONSTANT_SCHEDULES)
+def test_function_that_gives_the_saved_rate_needs_no_option(name, is_sequential):
+    arguments = list_rates, CONSTANT_SCHEDULES[name], 2, is_sequential
+    worker = LocalWorker(3, [1 + is_sequential], accepted_changes=["state:scheduler"])
+    assert worker.run_job(*arguments) == LocalWorker(3).run_job(*arguments)
+
+
+def test_call_that_compares_a_function_has_no_effect_on_the_job():
+    def create_function(arguments, state):
+        return lambda step: 0 * state["rng"].random() + 1 - step / arguments.step_count
+
+    def draw_after_training(worker):
+        states = []
+        list_rates(worker, lambda a, s, add=states.append: add(s) or create_function(a, s), 2)
+        return states[0]["rng"].random()
+
+    worker = LocalWorker(2, [1], accepted_changes=["state:scheduler"])
+    assert worker.run_job(draw_after_training) == LocalWorker(2).run_job(draw_after_training)
 
 
 @pytest.mark.parametrize("is_changed", [False, True])

@@ -6,8 +6,9 @@ depends only on the checkpoint, the program and the new worker count.
 """
 
 import functools
+import sys
 from collections.abc import Collection
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.generators import get_global_states
@@ -27,6 +28,9 @@ from stepmark.state.resharding.rank_values import assign_value, find_live_entry,
 from stepmark.state.resharding.request import ResizeContext
 from stepmark.state.snapshot.origins import Origins
 
+if TYPE_CHECKING:
+    from stepmark.state.resharding.gradients import GradientGuard
+
 
 class Resize:
     """Every new rank creates one, which is a collective. A refusal is raised on all of them.
@@ -34,6 +38,7 @@ class Resize:
     Attributes:
         cursors: The cursor of each old rank.
         resharded_keys: The key paths of the saved values that the job's functions replace.
+        gradient_guard: Set by `finish_restore` if the old ranks had gradients at those key paths.
     """
 
     def __init__(
@@ -71,6 +76,8 @@ class Resize:
         )
         self.cursors: list[object] = [summary["cursor"] for summary in summaries]
         self.resharded_keys = list(self._kept_origins)
+        self.gradient_guard: GradientGuard | None = None
+        self._gradient_kinds = [summary["gradient_kinds"] for summary in summaries]
         structure = self._template.structure
         # The numbers belong to old rank 0, and a link may be that of a removed node.
         structure.step_numbers, structure.constant_links = {}, {}
@@ -89,11 +96,20 @@ class Resize:
             self._old_generators, self._new_generators, self._context.rank, self._seed_functions
         )
         open_snapshot = functools.lru_cache(maxsize=2)(self._open_snapshot)
+        if any(kinds.get("") for kinds in self._gradient_kinds):
+            from stepmark.state.resharding.gradients import GradientGuard
+
+            structure = self._template.structure
+            origins = structure.origins.items()
+            restored = [o for index, o in origins if structure.nodes[index].kind != "reference"]
+            self.gradient_guard = GradientGuard(self._gradient_kinds, self._origins, restored)
         for key, kept_origins in self._kept_origins.items():
             container, entry_key = find_live_entry(state, key)
             self._module_flags[0].apply_to(key, container[entry_key])
             old = OldValues(key, self._parts.rank_count, open_snapshot, self._origins.classes)
             assign_value(state, key, self._functions[key](old), self._origins, kept_origins)
+            if self.gradient_guard:
+                self.gradient_guard.add_value(key, container[entry_key])
 
     def _raise_refusal(self, refusal: str | None) -> None:
         if refusal:
@@ -142,7 +158,18 @@ class Resize:
             "changed_names": structure.changed_names,
             "differing_modes": self._module_flags[0].compare_with(self._module_flags[rank]),
             "mapped_writes": structure.mapped_writes,
+            "gradient_kinds": self._classify_gradients(snapshot),
         }
+
+    def _classify_gradients(self, edited: OldSnapshot) -> dict[str, int]:
+        """Cover the nodes that `remove_values` has replaced in `edited`."""
+        if not self._functions or "torch" not in sys.modules:
+            return {}
+        from stepmark.state.resharding.gradients import classify_gradients
+
+        snapshot = self._open_snapshot(edited.rank)
+        pairs = enumerate(zip(snapshot.structure.nodes, edited.structure.nodes, strict=False))
+        return classify_gradients(snapshot, [i for i, (a, b) in pairs if a.kind != b.kind])
 
     def _remove_values(self, snapshot: OldSnapshot) -> dict[str, set[str]]:
         self._module_flags[snapshot.rank] = ModuleFlags(snapshot, self._functions)

@@ -1,10 +1,14 @@
 """Compares the functions of each LambdaLR with those that computed a checkpoint's rates.
 
-It never calls them, because they may draw or count. One that it cannot describe counts as changed.
+One that has another digest, or none, must give the saved rate. It may draw or count, so only a
+child process calls it.
 """
 
 import contextlib
 import functools
+import os
+import signal
+import warnings
 from collections.abc import Callable
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any
@@ -17,6 +21,7 @@ from stepmark.state.snapshot.outlines import hash_scalar
 
 _MAX_DEPTH = 6
 _MAX_ITEM_COUNT = 64
+_CALL_TIMEOUT_SECONDS = 30
 IsJobModule = Callable[[str], bool]
 
 
@@ -39,16 +44,47 @@ def digest_schedules(objects: dict[str, Any], is_job_module: IsJobModule) -> dic
     return digests
 
 
-def check_schedules(saved: dict[str, int | None], initial: dict[str, int | None]) -> None:
-    """Call it for a changed program. A checkpoint of release 0.5.0 has no digests."""
+def check_schedules(
+    saved: dict[str, int | None], initial: dict[str, int | None], objects: dict[str, Any]
+) -> None:
+    """Call it after a changed program's restore. A checkpoint of release 0.5.0 has no digests."""
     for origin, digest in initial.items():
-        if digest is None or digest != saved.get(origin):
+        is_unchanged = digest is not None and digest == saved.get(origin)
+        if not (is_unchanged or _evaluate_in_child(_has_saved_rates, objects[origin])):
             raise MismatchError(
-                f"the changed arguments or code may have altered the function of the scheduler at "
-                f"state key {origin!r}, but the saved learning rates apply until the next "
-                "scheduler.step(). Assign each group's lr inside the loop if they should not, and "
-                f"add --allow-change {STATE_CHANGE}"
+                f"after the change of the arguments or code, the function of the scheduler at "
+                f"state key {origin!r} does not give the saved learning rates, which apply until "
+                "the next scheduler.step(). Assign each group's lr inside the loop if they should "
+                f"not, and add --allow-change {STATE_CHANGE}"
             )
+
+
+def _has_saved_rates(scheduler: Any) -> bool:
+    """A part of a SequentialLR that has not begun has the rates of epoch 0."""
+    from torch.optim.lr_scheduler import LambdaLR
+
+    if "lr_lambdas" not in vars(scheduler):
+        return all(map(_has_saved_rates, vars(scheduler).get("_schedulers", ())))
+    epoch = max(scheduler.last_epoch, 0)
+    entries = zip(scheduler.base_lrs, scheduler.lr_lambdas, scheduler._last_lr, strict=True)
+    return type(scheduler).get_lr is LambdaLR.get_lr and all(
+        base_rate * function(epoch) == saved_rate for base_rate, function, saved_rate in entries
+    )
+
+
+def _evaluate_in_child(predicate: Callable[[Any], bool], value: Any) -> bool:
+    """An exception or a timeout counts as False."""
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # About threads.
+        process_id = os.fork()
+    if process_id == 0:
+        exit_code = 1
+        try:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(_CALL_TIMEOUT_SECONDS)
+            exit_code = int(not predicate(value))
+        finally:
+            os._exit(exit_code)
+    return os.waitpid(process_id, 0)[1] == 0
 
 
 def _list_functions(scheduler: Any, visited_ids: set[int]) -> list[Any]:

@@ -57,6 +57,7 @@ def resize_ranks(
     create_functions=lambda *_: None,
     read_result=lambda state, *_: state,
     enter_rank=ignore_rank,
+    run_first_step=lambda _: None,
     **options,
 ):
     """Return `read_result` of each new rank. A first pass collects what the ranks exchange."""
@@ -74,7 +75,8 @@ def resize_ranks(
             loop_state = create_loop_state(state, save_variables=False, **options)
             parts.read_sizes = [0] * parts.rank_count
             assert loop_state.restore_resized(parts, context, 1) == list(range(parts.rank_count))
-            list(loop_state.wrap_batches(iter([0])))
+            for _ in loop_state.wrap_batches(iter([0])):
+                run_first_step(state)
             assert not loop_state.lost_names
             write_snapshot(loop_state)
             results.append(read_result(state, rank, world_size))

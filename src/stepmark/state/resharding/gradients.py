@@ -1,0 +1,155 @@
+"""The gradients that a function in `reshard` does not provide. This module imports torch.
+
+A checkpoint does not show whether its gradients are partial sums, or those of an applied update.
+The first step does: it may clear them, but any other use is refused.
+"""
+
+from collections.abc import Collection
+from typing import Any, NamedTuple
+
+import torch
+
+from stepmark.errors import MismatchError
+from stepmark.state.resharding.module_nodes import list_entries
+from stepmark.state.resharding.parts import OldSnapshot, list_descendants
+from stepmark.state.snapshot.format import Array, Value
+from stepmark.state.snapshot.origins import Origins, Target
+
+NO_GRADIENT, ZERO_GRADIENT, NONZERO_GRADIENT = range(3)
+_aten = torch.ops.aten
+
+
+def classify_gradients(snapshot: OldSnapshot, indexes: Collection[int]) -> dict[str, int]:
+    """Return the kind of gradient of each tensor in `indexes`, by origin. "" has the largest."""
+    structure, kinds = snapshot.structure, {"": NO_GRADIENT}
+    nodes: list[Any] = structure.nodes
+
+    def classify_value(value: Value) -> int:
+        if value is None:
+            return NO_GRADIENT
+        arrays = [i for i in list_descendants(structure, [value]) if type(nodes[i]) is Array]
+        is_nonzero = any(snapshot.read_value((index,)).any() for index in arrays)
+        return NONZERO_GRADIENT if is_nonzero else ZERO_GRADIENT
+
+    for index in indexes:
+        node, origin = nodes[index], structure.origins.get(index, "")
+        if node.kind in ("tensor", "parameter", "DTensor"):
+            kind = classify_value(node.items[4] if node.kind == "DTensor" else node.grad)
+            kinds |= {origin: kind, "": max(kinds[""], kind)}
+        elif node.kind == "module":
+            groups = list_entries(structure, node.items[1]).get("fsdp")
+            if classify_value(groups) == NONZERO_GRADIENT:
+                raise MismatchError(
+                    f"state key {origin!r} is in reshard, but has gradients that FSDP has not "
+                    "reduced; resize at a step that ends an update"
+                )
+    return kinds
+
+
+class _MissingGradient(NamedTuple):
+    key: str
+    tensor: torch.Tensor
+
+
+class GradientGuard:
+    """Create it before the functions run.
+
+    Args:
+        old_kinds: The result of `classify_gradients` for each old rank.
+        restored_origins: The initial objects that the snapshot itself restores.
+    """
+
+    def __init__(
+        self, old_kinds: list[dict[str, int]], origins: Origins, restored_origins: Collection[str]
+    ) -> None:
+        self._kinds: dict[str, int] = {}
+        for origin, kind in (item for kinds in old_kinds for item in kinds.items()):
+            self._kinds[origin] = max(kind, self._kinds.get(origin, NO_GRADIENT))
+        self._origins, self._restored_origins = origins, set(restored_origins)
+        self._initial_gradients = {id(t): t.grad for t in _select_leaves(origins.objects.values())}
+        self._missing: list[_MissingGradient] = []
+        self.refused_key: str | None = None
+
+    def add_value(self, key: str, value: Any) -> None:
+        """Call it once `value` has the result of the function for `key`."""
+        for tensor in _select_leaves(Target([value]).graph.objects):
+            origin = self._origins.find_path(tensor) or ""
+            initial = self._initial_gradients.get(id(tensor))
+            is_assigned = tensor.grad is not None and tensor.grad is not initial
+            if (origin and origin in self._restored_origins) or is_assigned:
+                continue
+            kind = self._kinds.get(origin, self._kinds[""])
+            tensor.grad = torch.zeros_like(tensor) if kind == ZERO_GRADIENT else None
+            if kind == NONZERO_GRADIENT:
+                self._missing.append(_MissingGradient(key, tensor))
+
+    def begin_first_step(self) -> None:
+        for missing in self._missing:
+            tensor: Any = missing.tensor
+            gradient = _Placeholder(missing, self)
+            if hasattr(tensor, "_local_tensor"):  # FSDP2 expects a DTensor.
+                gradient = type(tensor)(gradient, tensor._spec, requires_grad=False)
+            tensor.grad = gradient
+
+    def end_first_step(self) -> None:
+        """The step may have caught the error, or left a gradient for a later step."""
+        for key, tensor in self._missing:
+            if type(_get_local_tensor(tensor.grad)) is _Placeholder:
+                tensor.grad, self.refused_key = None, self.refused_key or key
+        if self.refused_key is not None:
+            raise _create_error(self.refused_key)
+
+
+class _Placeholder(torch.Tensor):
+    """It has no data, and becomes a tensor of zeros at `zero_`."""
+
+    missing: _MissingGradient
+    guard: GradientGuard
+    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
+
+    def __new__(cls, missing: _MissingGradient, guard: GradientGuard) -> "_Placeholder":
+        tensor = _get_local_tensor(missing.tensor)
+        placeholder = torch.Tensor._make_wrapper_subclass(
+            cls, tensor.shape, tensor.stride(), dtype=tensor.dtype, device=tensor.device
+        )
+        placeholder.missing, placeholder.guard = missing, guard
+        return placeholder
+
+    @classmethod
+    def __torch_dispatch__(  # type: ignore[override]
+        cls, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        values = torch.utils._pytree.tree_leaves([arguments, keywords])
+        first = next(value for value in values if type(value) is cls)
+        if function is _aten.detach.default:  # It also implements `.data`.
+            return cls(first.missing, first.guard)
+        if function is _aten.is_same_size.default:
+            return arguments[0].shape == arguments[1].shape
+        if function not in (_aten.zero_.default, _aten._foreach_zero_.default):
+            first.guard.refused_key = first.missing.key
+            raise _create_error(first.missing.key)
+        for value in filter(torch.is_tensor, values):
+            if type(value) is cls:
+                value.missing.tensor.grad = torch.zeros_like(value.missing.tensor)
+            else:
+                value.zero_()
+        return first if function is _aten.zero_.default else None
+
+
+def _get_local_tensor(tensor: Any) -> Any:
+    return getattr(tensor, "_local_tensor", tensor)
+
+
+def _select_leaves(values: Collection[Any]) -> list[torch.Tensor]:
+    return [
+        v for v in values if issubclass(type(v), torch.Tensor) and v.is_leaf and v.requires_grad
+    ]
+
+
+def _create_error(key: str) -> MismatchError:
+    return MismatchError(
+        f"the old ranks had gradients in state key {key!r}, which reshard[{key!r}] has not "
+        "provided, and the first step after the resize has not cleared them before their use. "
+        "Resume with the old --workers and resize at a step that ends an update, or assign each "
+        "parameter's .grad in that function"
+    )

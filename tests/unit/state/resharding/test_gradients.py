@@ -1,0 +1,149 @@
+"""A resize never drops gradients that the first step would use."""
+
+import contextlib
+
+import pytest
+import torch
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+from stepmark.errors import MismatchError
+from tests.unit.state.resharding.test_torch_values import create_mesh, resize_ranks, save_ranks
+
+REFUSAL = r"had gradients in state key 'model'.*resize at a step that ends an update"
+
+
+def create_state(*_):
+    """The unused parameter has no gradient, and no optimizer."""
+    torch.manual_seed(0)
+    model = nn.Linear(2, 1, bias=False)
+    model.unused = nn.Parameter(torch.ones(1))
+    return {"model": model}
+
+
+def accumulate(state, *_):
+    state["model"](torch.tensor([1.0, 2.0])).sum().backward()
+
+
+def create_optimizer(state, **options):
+    return torch.optim.SGD([state["model"].weight], 0.5, **options)
+
+
+def resize_model(parts, run_first_step, function=lambda old: old[0], create=create_state):
+    options = {"create_functions": lambda *_: {"model": function}, "run_first_step": run_first_step}
+    return [state["model"] for state in resize_ranks(parts, 3, create, **options)]
+
+
+def catch_error(state):
+    with contextlib.suppress(MismatchError):
+        accumulate(state)
+    state["model"].zero_grad()
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        accumulate,
+        catch_error,
+        lambda state: create_optimizer(state).step(),
+        lambda state: nn.utils.clip_grad_norm_(state["model"].parameters(), 1),
+        lambda state: state["model"].weight.grad.data.norm(),
+        lambda _: None,
+    ],
+)
+@pytest.mark.parametrize("accumulating_rank", [0, 1])
+def test_use_of_a_missing_gradient_is_refused(use, accumulating_rank):
+    parts = save_ranks(2, create_state, lambda s, r, _: r == accumulating_rank and accumulate(s))
+    with pytest.raises(MismatchError, match=REFUSAL):
+        resize_model(parts, use)
+
+
+@pytest.mark.parametrize(
+    "clear",
+    [
+        lambda state: create_optimizer(state).zero_grad(),
+        lambda state: create_optimizer(state).zero_grad(set_to_none=False),
+        lambda state: create_optimizer(state, foreach=True).zero_grad(set_to_none=False),
+        lambda state: state["model"].zero_grad(set_to_none=False),
+        lambda state: state["model"].weight.grad.data.zero_(),
+    ],
+)
+def test_step_that_begins_by_clearing_the_gradients_is_accepted(clear):
+    parts = save_ranks(2, create_state, accumulate)
+    for model in resize_model(parts, lambda state: (clear(state), accumulate(state))):
+        assert model.weight.grad.tolist() == [[1, 2]] and model.unused.grad is None
+
+
+def test_gradients_of_zero_are_kept():
+    parts = save_ranks(2, create_state, lambda s, *_: (accumulate(s), s["model"].zero_grad(False)))
+    assert [m.weight.grad.tolist() for m in resize_model(parts, lambda _: None)] == [[[0, 0]]] * 3
+
+
+def test_function_may_assign_the_gradients():
+    states = []
+
+    def record_state(*_):
+        states.append(create_state())
+        return states[-1]
+
+    def sum_gradients(old):
+        states[-1]["model"].weight.grad = sum(values["weight"].grad for values in old)
+        return old[0]
+
+    parts = save_ranks(2, create_state, accumulate)
+    for model in resize_model(parts, accumulate, sum_gradients, record_state):
+        assert model.weight.grad.tolist() == [[3, 6]]
+
+
+@pytest.mark.parametrize("is_rebound", [False, True])
+def test_missing_gradient_of_a_plain_tensor_is_refused(is_rebound):
+    def create_table(*_):
+        return {"model": torch.ones(2, requires_grad=True)}
+
+    def add_gradient(state):
+        state["model"].sum().backward()
+
+    def run_steps(state, *_):
+        state |= create_table() if is_rebound else {}
+        add_gradient(state)
+
+    parts = save_ranks(2, create_table, run_steps)
+    with pytest.raises(MismatchError, match=REFUSAL):
+        resize_model(parts, add_gradient, lambda o: o[0].detach().requires_grad_(), create_table)
+    tables = resize_model(parts, add_gradient, lambda old: old[0], create_table)
+    assert [table.grad.tolist() for table in tables] == [[2, 2]] * 3
+
+
+@pytest.mark.parametrize("wrapper", ["ddp", "fsdp"])
+def test_parallel_model_in_reshard_has_the_same_rule(wrapper):
+    def create_parallel_state(_, world_size):
+        model = nn.Linear(2, 6)
+        if wrapper == "ddp":
+            return {"model": DistributedDataParallel(model, init_sync=False)}
+        return {"model": fully_shard(model, mesh=create_mesh((world_size,)))}
+
+    def assign_gradients(state, *_):
+        for parameter in state["model"].parameters():
+            parameter.grad = torch.ones_like(parameter)
+
+    def resize_with(run_first_step):
+        def record_state(*arguments):
+            states.append(create_parallel_state(*arguments))
+            return states[-1]
+
+        states = []
+        resize_model(
+            parts, run_first_step, lambda _: states[-1]["model"].state_dict(), record_state
+        )
+
+    def add_gradients(state):
+        """The process group of these tests cannot reduce DDP's buckets."""
+        with getattr(state["model"], "no_sync", contextlib.nullcontext)():
+            accumulate(state)
+
+    parts = save_ranks(2, create_parallel_state, assign_gradients)
+    resize_with(lambda state: (state["model"].zero_grad(), add_gradients(state)))
+    resize_with(lambda state: (state["model"].zero_grad(False), add_gradients(state)))
+    with pytest.raises(MismatchError, match=REFUSAL):
+        resize_with(add_gradients)
