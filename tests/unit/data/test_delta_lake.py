@@ -1,6 +1,6 @@
 """A Parquet directory that has the log of a Delta Lake, Hudi or Iceberg table."""
 
-import contextlib
+import gzip
 import json
 
 import pyarrow as pa
@@ -68,11 +68,79 @@ def test_pattern_in_another_kind_of_table_is_refused(tmp_path, log, table):
     assert read_values(ParquetDataset(paths), tmp_path / "cache") == [{"id": 1}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="table_logs_ignored")
-def test_row_that_an_inline_deletion_vector_deletes_is_not_read(tmp_path, root):
-    vector = {"storageType": "i", "pathOrInlineDv": "", "sizeInBytes": 34, "cardinality": 1}
-    commit = {"add": {"path": "day=1/new.parquet", "dataChange": True, "deletionVector": vector}}
-    (tmp_path / f"table/_delta_log/{3:020}.json").write_text(json.dumps(commit))
-    with contextlib.suppress(DataError):
-        dataset = ParquetDataset([f"{root}/table/day=1/new.parquet"])
-        assert read_values(dataset, tmp_path / "cache") == []
+VECTOR = {"storageType": "i", "pathOrInlineDv": "", "sizeInBytes": 34, "cardinality": 1}
+
+
+def write_delta_log(directory, storage, action):
+    """Store `action` as version 3. A checkpoint replaces the earlier commits."""
+    name = f"{3:020}.checkpoint"
+    if storage == "commit":
+        (directory / f"{3:020}.json").write_text(json.dumps(action))
+        return
+    (directory / "_last_checkpoint").write_text(json.dumps({"version": 3, "size": 1}))
+    path = directory / f"{name}.parquet"
+    if storage == "sidecar":
+        (directory / f"{name}.80a083e8.json").write_text(
+            '{"sidecar": {"path": "016ae953.parquet"}}'
+        )
+        (path := directory / "_sidecars/016ae953.parquet").parent.mkdir()
+    pq.write_table(pa.Table.from_pylist([action]), path)
+
+
+@pytest.mark.parametrize("storage", ["commit", "checkpoint", "sidecar"])
+def test_row_that_an_inline_deletion_vector_deletes_is_not_read(tmp_path, root, storage):
+    action = {"add": {"path": "day=1/n%65w.parquet", "dataChange": True, "deletionVector": VECTOR}}
+    write_delta_log(tmp_path / "table/_delta_log", storage, action)
+    with pytest.raises(DataError, match="has deletion vectors"):
+        read_values(ParquetDataset([f"{root}/table/day=1/new.parquet"]), tmp_path / "cache")
+    other = ParquetDataset([f"{root}/table/day=1/old.parquet"])
+    assert read_values(other, tmp_path / "cache") == [{"id": 0, "day": 1}]
+
+
+def test_checkpoint_without_the_column_of_deletion_vectors_is_accepted(tmp_path, root):
+    write_delta_log(tmp_path / "table/_delta_log", "checkpoint", {"add": {"path": "new.parquet"}})
+    dataset = ParquetDataset([f"{root}/table/day=1/new.parquet"])
+    assert read_values(dataset, tmp_path / "cache") == [{"id": 1, "day": 1}]
+
+
+def test_damaged_log_is_named(tmp_path, root):
+    (tmp_path / f"table/_delta_log/{3:020}.json").write_text('{"add": ')
+    with pytest.raises(DataError, match=r"03\.json' cannot be parsed"):
+        read_values(ParquetDataset([f"{root}/table/day=1/new.parquet"]), tmp_path / "cache")
+
+
+@pytest.mark.parametrize("name", ["v{}.metadata.json", "{:05}-ef639438.gz.metadata.json"])
+@pytest.mark.parametrize("counts", [(0, 1), (1, 0)])
+def test_iceberg_table_is_refused_while_it_has_delete_files(tmp_path, name, counts):
+    for directory in ("data", "metadata"):
+        (tmp_path / directory).mkdir()
+    pq.write_table(pa.table({"id": [1]}), shard := tmp_path / "data/0.parquet")
+    for version, count in enumerate(counts, 9):
+        snapshot = {"summary": {"operation": "delete", "total-delete-files": str(count)}}
+        content = json.dumps({"snapshots": [snapshot]}, indent=2).encode()
+        path = tmp_path / "metadata" / name.format(version)
+        path.write_bytes(gzip.compress(content) if ".gz" in name else content)
+    if counts[-1]:
+        with pytest.raises(DataError, match=r"Iceberg table .* has delete files"):
+            read_values(ParquetDataset([shard]), tmp_path / "cache")
+    else:
+        assert read_values(ParquetDataset([shard]), tmp_path / "cache") == [{"id": 1}]
+
+
+@pytest.mark.parametrize(
+    ("log", "is_refused"),
+    [
+        (".5f3a-0_20240101.log.1_0-9-8", True),
+        (".5f3a-0_20240101.log.1_0-9-8.cdc", False),
+        (".77b1-0_20240101.log.1_0-9-8", False),
+    ],
+)
+def test_hudi_file_is_refused_if_its_group_has_a_log(tmp_path, log, is_refused):
+    (directory := tmp_path / "2024/01").mkdir(parents=True)
+    pq.write_table(pa.table({"id": [1]}), shard := directory / "5f3a-0_0-1-2_20240101.parquet")
+    (directory / log).touch()
+    if is_refused:
+        with pytest.raises(DataError, match=r"Hudi table .* has log files"):
+            read_values(ParquetDataset([shard]), tmp_path / "cache")
+    else:
+        assert read_values(ParquetDataset([shard]), tmp_path / "cache") == [{"id": 1}]

@@ -5,6 +5,7 @@ import posixpath
 from collections.abc import Iterable
 from itertools import compress
 
+from stepmark.data.files.deleted_rows import find_hudi_log, has_delete_files, has_deletion_vectors
 from stepmark.data.files.directories import match_parquet_directory
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
 from stepmark.data.rules import apply_rule
@@ -20,7 +21,7 @@ _LOGS = [
 
 
 def check_table_logs(files: ShardFiles, shards: list[ShardFile]) -> None:
-    """A table's files must be named by their own paths, and have no deletion vectors."""
+    """A table's files must be named by their own paths, and hold no deleted rows."""
     if files.matcher_name != match_parquet_directory.__name__:
         return
     store, names = copy.copy(files), {shard.name for shard in shards}
@@ -28,7 +29,8 @@ def check_table_logs(files: ShardFiles, shards: list[ShardFile]) -> None:
     roots = _list_table_roots(files, names.difference(files.patterns))
     for table, rules_version, name, expression in _LOGS:
         for root in _find_logs(store, roots, name):
-            if name == "metadata" and not _has_files(store, root, "metadata/*.metadata.json"):
+            pattern = "metadata/*.metadata.json"
+            if name == "metadata" and not _select_root(store, root).match_files(pattern):
                 continue
             path = store.get_path(f"{root}/{name}/")
             if apply_rule(rules_version, f"the files that {path!r} has removed are read"):
@@ -37,16 +39,30 @@ def check_table_logs(files: ShardFiles, shards: list[ShardFile]) -> None:
                     "and uncommitted files. Pass the list of its current files: "
                     f"ParquetDataset({expression})."
                 )
-    roots = _list_table_roots(files, names.intersection(files.patterns))
-    for root in _find_logs(store, roots, "_delta_log"):
-        has_vectors = any(_has_files(store, root, f"{d}deletion_vector_*.bin") for d in ("", "*/"))
-        path = store.get_path(root)
-        if has_vectors and apply_rule(5, f"the deleted rows of {path!r} are read"):
+    if listed := names.intersection(files.patterns):
+        _check_deleted_rows(files, store, listed)
+
+
+def _check_deleted_rows(files: ShardFiles, store: ShardFiles, names: set[str]) -> None:
+    def refuse_table(table: str, path: str, evidence: str, remedy: str) -> None:
+        if apply_rule(5, f"the deleted rows of {path!r} are read"):
             raise DataError(
-                f"the Delta Lake table {path!r} has deletion vectors, so its Parquet files hold "
-                "deleted rows. Write its current rows to other files, or run REORG TABLE ... "
-                "APPLY (PURGE) and VACUUM."
+                f"the {table} table at {path!r} has {evidence}, so its Parquet files may hold "
+                f"deleted rows. Write its current rows to other files, or {remedy}."
             )
+
+    roots, file_names = _list_table_roots(files, names), set(map(posixpath.basename, names))
+    for root in _find_logs(store, roots, "_delta_log"):
+        if has_deletion_vectors(_select_root(store, root), file_names):
+            remedy = "run REORG TABLE ... APPLY (PURGE) and VACUUM"
+            refuse_table("Delta Lake", store.get_path(root), "deletion vectors", remedy)
+    for root in _find_logs(store, roots, "metadata"):
+        if has_delete_files(_select_root(store, root)):
+            remedy = "run rewrite_data_files, rewrite_position_delete_files and expire_snapshots"
+            refuse_table("Iceberg", store.get_path(root), "delete files", remedy)
+    if log := find_hudi_log(files, names):
+        path = files.get_path(posixpath.dirname(log))
+        refuse_table("Hudi", path, "log files", "compact and clean it")
 
 
 def _list_table_roots(files: ShardFiles, names: Iterable[str]) -> list[str]:
@@ -69,7 +85,7 @@ def _find_logs(store: ShardFiles, roots: list[str], name: str) -> Iterable[str]:
     return compress(roots, store.map_calls(store.has_entries, [f"{r}/{name}/" for r in roots]))
 
 
-def _has_files(store: ShardFiles, root: str, pattern: str) -> bool:
+def _select_root(store: ShardFiles, root: str) -> ShardFiles:
     table = copy.copy(store)
     table.root = f"{root}/"
-    return bool(table.match_files(pattern))
+    return table
