@@ -9,6 +9,7 @@ from pathlib import Path
 
 import xxhash
 
+from stepmark.data.index.own_writes import own_writes
 from stepmark.errors import DataError, MismatchError
 from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import (
@@ -53,6 +54,7 @@ class Program:
         self._known_modules = set(sys.modules)
         """Those that Stepmark itself has loaded cannot affect the job's results."""
         self.function, entry_file = user_code.load_function(target, args)
+        own_writes.watch_directories([str(entry_file.parent)])
         self.environment = _describe_environment(target, args_fingerprint, entry_file)
         self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
         self.has_changed = False
@@ -114,8 +116,12 @@ class Program:
         if not (entry := run.describe_file()):
             return
         key, actual = entry
-        if key not in self._imports and run.is_newer_than_process():
-            actual = actual._replace(fingerprint=GENERATED)
+        path = Path(os.fsdecode(bytes.fromhex(run.hexadecimal_path)))
+        if key not in self._imports:
+            own_writes.watch_directories([str(path.parent)])
+        is_new = key not in self._imports and run.is_newer_than_process()
+        if is_new or (key in self._program_checksums and path.name in own_writes.read_names()):
+            self._imports[key] = actual._replace(fingerprint=GENERATED)
         if self._imports.setdefault(key, actual).fingerprint == GENERATED:
             return
         if self._program_checksums.setdefault(key, run.checksum) != run.checksum:

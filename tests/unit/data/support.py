@@ -30,6 +30,7 @@ from stepmark.data import (
 )
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.index import indexing
+from stepmark.data.index.own_writes import own_writes
 
 
 def create_context(cache_directory, rank=0, world_size=1):
@@ -116,6 +117,7 @@ def record_read_sizes():
 def simulate_process_restart():
     indexing.active_indexes.clear()
     indexing.used_credentials.clear()
+    own_writes.close()
 
 
 def read_batches(loader, first_step=0):

@@ -1,8 +1,11 @@
 """A launch keeps the files that it found when it first opened a dataset."""
 
+import contextlib
+import ctypes
 import math
 import os
 import shutil
+import subprocess
 import time
 from dataclasses import replace
 from functools import partial
@@ -21,6 +24,7 @@ from tests.unit.data.support import (
     simulate_process_restart,
     write_jsonl_shards,
 )
+from tests.write_tracking import needs_fanotify
 
 SIZES = [3, 4, 5]
 
@@ -304,13 +308,53 @@ def test_step_ignores_a_file_that_appears_among_older_files(tmp_path, launch, mo
     assert launch.open_dataset("spare")[1] == SIZES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewritten_dataset_omits_new_shards")
-def test_step_may_add_a_shard_to_older_files(tmp_path, monkeypatch):
+@pytest.fixture
+def read_in_step(tmp_path, monkeypatch):
+    """The launch has opened one older shard. The result opens the same wildcard in a step."""
     file_lists = MemoryFileLists()
+    simulate_process_restart()
     write_and_read_shards(tmp_path, file_lists, [1])
     monkeypatch.setattr(written_files, "_loop_times", [0], raising=False)
+    return partial(write_and_read_shards, tmp_path, file_lists, [])
+
+
+@needs_fanotify
+def test_step_may_add_a_shard_to_older_files(tmp_path, read_in_step):
+    """The wildcard is refused by name, and the list of paths that the error advises works."""
     (tmp_path / "1.jsonl").write_text("2\n")
-    assert write_and_read_shards(tmp_path, file_lists, []) == [1, 2]
+    with pytest.raises(UsageError, match="Pass the list of the paths"):
+        read_in_step()
+    dataset = JsonlDataset([tmp_path / "0.jsonl", tmp_path / "1.jsonl"])
+    dataset.open(replace(create_context(tmp_path / "cache"), file_lists=MemoryFileLists()))
+    assert dataset.read_records([0, 1]) == [1, 2]
+
+
+@needs_fanotify
+@pytest.mark.parametrize("method", ["native", "rename", "link"])
+def test_shard_that_a_step_adds_in_another_way_is_refused(tmp_path, read_in_step, method):
+    path, other = tmp_path / "1.jsonl", tmp_path / "other"
+    other.write_text("2\n")
+    assert read_in_step() == [1]
+    if method == "native":
+        os.close(ctypes.CDLL(None).creat(bytes(path), 0o600))
+    else:
+        getattr(os, method)(other, path)
+    with pytest.raises(UsageError, match="Pass the list of the paths"):
+        read_in_step()
+
+
+def test_step_ignores_a_shard_that_another_process_adds(tmp_path, read_in_step):
+    (tmp_path / "log.txt").write_text("The job writes another file in that directory.")
+    command = 'cp "$0/0.jsonl" "$0/1.jsonl" &'  # The shell's exit detaches it from this process.
+    subprocess.run(["sh", "-c", command, tmp_path], check=True, capture_output=True)
+    assert (tmp_path / "1.jsonl").exists() and read_in_step() == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewritten_dataset_omits_new_shards")
+def test_shard_that_a_child_process_of_a_step_adds_is_read_or_refused(tmp_path, read_in_step):
+    subprocess.run(["cp", tmp_path / "0.jsonl", tmp_path / "1.jsonl"], check=True)
+    with contextlib.suppress(UsageError):
+        assert read_in_step() == [1, 1]
 
 
 def test_phase_may_match_the_files_that_the_code_before_it_has_written(tmp_path, monkeypatch):

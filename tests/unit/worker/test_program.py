@@ -11,6 +11,7 @@ import zipfile
 import pytest
 
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
+from tests.write_tracking import needs_fanotify
 
 RANK_SOURCE = """
 import sys
@@ -301,6 +302,15 @@ if IS_FIRST_RUN:
     for rate in (1, 3, 4):
         project.write("job/script.py", f"RATE = {rate}")
         assert project.run() == UNCHANGED
+
+
+@needs_fanotify
+def test_older_program_that_the_worker_rewrites_may_run_again(tmp_path):
+    edit = "Path('job/script.py').write_text(str(time.time()))"
+    body = f"import subprocess, time\nrestore()\n{RUN_SCRIPT}\n{edit}\n{RUN_SCRIPT}"
+    project = Project(tmp_path, body)
+    project.write("job/script.py", "1")
+    assert project.run() == project.run() == UNCHANGED
 
 
 def test_program_outside_the_directory_of_the_target_may_be_rewritten(tmp_path):

@@ -45,6 +45,7 @@ from stepmark.data.index.written_files import (
     has_added_files,
     has_rewritten_files,
     track_written_files,
+    watch_directories,
 )
 from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
 from stepmark.data.order.sampler_version import get_sampler_version
@@ -109,6 +110,8 @@ class Indexer(msgspec.Struct, frozen=True):
             shutil.rmtree(self._get_results_directory(), ignore_errors=True)
         if index is not known or not is_active:
             track_written_files(cache_path, self.files, index)
+            if self.context.file_lists is not None:
+                watch_directories(self.files, index)
         active_indexes[cache_path], used_credentials[cache_path.name] = index, credentials
         return index
 

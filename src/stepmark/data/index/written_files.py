@@ -2,10 +2,11 @@
 
 import os
 import time
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.index.launch_lists import find_launch_list, list_launch_files
+from stepmark.data.index.own_writes import own_writes
 from stepmark.data.index.shard_index import ShardIndex
 from stepmark.data.index.spare_copies import get_change_time, is_new_file
 from stepmark.data.rules import apply_rule
@@ -33,27 +34,43 @@ def check_step_output(context: InputContext, key: str, files: ShardFiles) -> Non
     if not _loop_times or files.is_remote:
         return
     file_list = find_launch_list(context, key)
-    if file_list and file_list.content_digest:  # The files preceded the job.
+    is_older = bool(file_list and file_list.content_digest)  # The files preceded the job.
+    if is_older and not own_writes.read_names():
         return
     try:
         listed = files.list_files()
-        has_omitted_files = file_list and len(list_launch_files(context, key, files)) < len(listed)
+        omitted = set(listed).difference(
+            list_launch_files(context, key, files) if file_list else listed
+        )
     except (OSError, DataError):  # The scan or a read raises it, if the files are needed.
         return
+    if is_older:  # A launch ignores those that another program adds.
+        names = own_writes.read_names()
+        omitted = {file for file in omitted if not names.isdisjoint(file.name.split("/"))}
     is_step_output = (
-        len(_loop_times) % 2 == 1
+        not is_older
+        and len(_loop_times) % 2 == 1
         and [file.name for file in listed] != files.patterns
         and all(is_new_file(files, file) for file in listed)
         and any(get_change_time(file) > _loop_times[-1] for file in listed)
     )
     path = files.get_path(files.patterns[0])
     defect = f"the files that a step adds to {path!r} are omitted"
-    if (is_step_output or has_omitted_files) and apply_rule(3, defect):
+    if (is_step_output or omitted) and apply_rule(5 if is_older else 3, defect):
         raise UsageError(
             f"{path!r} matches files that this job has written while it ran, so a recovery could "
             "match other files. Pass the list of the paths that the job has written, instead of "
             "a wildcard or directory."
         )
+
+
+def watch_directories(files: ShardFiles, index: ShardIndex) -> None:
+    """Let `check_step_output` see the files that this process adds to a wildcard's."""
+    names = [shard.file.name for shard in index.data.shards]
+    if not files.is_remote and names != files.patterns:
+        directories = {name.rpartition("/")[0] for name in names}
+        parents = {str(parent) for name in directories for parent in PurePosixPath(name).parents}
+        own_writes.watch_directories(files.root + name for name in directories | parents)
 
 
 def track_written_files(cache_path: Path, files: ShardFiles, index: ShardIndex) -> None:

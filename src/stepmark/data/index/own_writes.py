@@ -1,0 +1,64 @@
+"""Tells the files that this process has written from those of other programs.
+
+Only the kernel knows who wrote a file, whichever library did it. fanotify reports that without
+privileges since Linux 5.13. Where it is unavailable, as in many containers, no write is reported.
+"""
+
+import contextlib
+import ctypes
+import os
+import struct
+from collections.abc import Iterable
+
+from stepmark.system_calls import check_result
+
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_INIT_FLAGS = 0xC03  # FAN_REPORT_DFID_NAME | FAN_NONBLOCK | FAN_CLOEXEC
+_MARK_ADD = 1
+# FAN_ONDIR | FAN_EVENT_ON_CHILD | FAN_CREATE | FAN_MOVED_TO | FAN_CLOSE_WRITE
+_EVENT_MASK = 0x48000188
+_AT_FDCWD = -100
+_EVENT = struct.Struct("=I16xi")
+"""The length and the process id in struct fanotify_event_metadata."""
+_HANDLE = struct.Struct("=12xI4x")
+"""The length of the directory's handle in struct fanotify_event_info_fid. The name follows it."""
+
+
+class OwnWrites:
+    def __init__(self) -> None:
+        self._process_id, self._descriptor = 0, -1
+        self._names: set[str] = set()
+
+    def watch_directories(self, directories: Iterable[str]) -> None:
+        if self._process_id != os.getpid():  # A fork must not take its parent's events.
+            self._process_id, self._names = os.getpid(), set()
+            self._descriptor = _LIBC.fanotify_init(_INIT_FLAGS, os.O_RDONLY)
+        mask = ctypes.c_uint64(_EVENT_MASK)
+        for path in map(os.fsencode, directories) if self._descriptor >= 0 else ():
+            with contextlib.suppress(OSError):  # Some file systems have no file handles.
+                check_result(
+                    _LIBC.fanotify_mark(self._descriptor, _MARK_ADD, mask, _AT_FDCWD, path)
+                )
+
+    def read_names(self) -> set[str]:
+        """Return the entries that it has created or written in the watched directories."""
+        if self._process_id != os.getpid():
+            return set()
+        with contextlib.suppress(OSError):  # The queue is empty, or there is none.
+            while events := os.read(self._descriptor, 1 << 16):
+                offset = 0
+                while offset < len(events):
+                    length, process_id = _EVENT.unpack_from(events, offset)
+                    record, offset = events[offset + _EVENT.size : offset + length], offset + length
+                    if process_id == self._process_id and record:
+                        name = record[_HANDLE.size + _HANDLE.unpack_from(record)[0] :]
+                        self._names.add(os.fsdecode(name.partition(b"\0")[0]))
+        return self._names
+
+    def close(self) -> None:
+        if self._process_id == os.getpid() and self._descriptor >= 0:
+            os.close(self._descriptor)
+        self._process_id = 0
+
+
+own_writes = OwnWrites()
