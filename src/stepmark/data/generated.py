@@ -4,6 +4,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Collection, Iterable, Sequence
+from pathlib import Path
 from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
@@ -152,10 +153,11 @@ class _SharedReader:
     def __init__(self, dataset: Dataset) -> None:
         self._dataset = dataset
         self._lock = threading.RLock()
-        self._process_id = os.getpid()
+        self._process_id, self._owner_id = os.getpid(), 0
 
     def read_records(self, ids: IntArray) -> Any:
         is_locked = self._acquire_lock()
+        self._owner_id = threading.get_native_id()
         try:
             return self._dataset.read_records(ids)
         finally:
@@ -167,12 +169,29 @@ class _SharedReader:
         if os.getpid() != self._process_id:
             return False
         timeout = _LOCK_TIMEOUT_SECONDS / _LOCK_ATTEMPT_COUNT
-        if any(self._lock.acquire(timeout=timeout) for _ in range(_LOCK_ATTEMPT_COUNT)):
-            return True
+        attempt_count, previous = 0, None
+        while attempt_count < _LOCK_ATTEMPT_COUNT:
+            if self._lock.acquire(timeout=timeout):
+                return True
+            current = _describe_lock_wait(self._owner_id)
+            is_blocked = current is not None and current == previous
+            attempt_count, previous = attempt_count + 1 if is_blocked else 0, current
         raise UsageError(
-            f"a loader has waited {_LOCK_TIMEOUT_SECONDS:g} s for another loader's call of "
-            f"{type(self._dataset).__name__}.read_records; create a dataset for each loader"
+            f"a loader waits for another loader's call of {type(self._dataset).__name__}"
+            f".read_records, which has been blocked on a lock for {_LOCK_TIMEOUT_SECONDS:g} s; "
+            "create a dataset for each loader"
         )
+
+
+def _describe_lock_wait(thread_id: int) -> str | None:
+    """Return a text that changes whenever the thread runs, or None if it sleeps or does I/O."""
+    directory = Path(f"/proc/self/task/{thread_id}")
+    try:
+        function = (directory / "wchan").read_text()  # It is 0 if the kernel has no symbols.
+        is_lock_wait = function == "0" or "futex" in function
+        return (directory / "schedstat").read_text() if is_lock_wait else None
+    except OSError:
+        return ""
 
 
 _shared_readers = weakref.WeakValueDictionary[tuple[int, int], _SharedReader]()

@@ -142,6 +142,24 @@ def test_read_of_a_shared_dataset_may_exceed_the_lock_timeout(monkeypatch):
         read_with_two_loaders(True, 3)
 
 
+def test_slow_read_of_a_shared_dataset_has_no_timeout(monkeypatch):
+    monkeypatch.setattr(generated, "_LOCK_TIMEOUT_SECONDS", 0.5)
+    is_reading, events = threading.Event(), []
+
+    def read_records(ids):
+        is_reading.set()
+        time.sleep(len(ids) == 4)
+        events.append(len(ids))
+        return ids.tolist()
+
+    dataset = GeneratedDataset(read_records, record_count=8)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(list, iterate_records(dataset, 4))
+        assert is_reading.wait(60)
+        assert list(iterate_records(dataset, 2)) == [[0, 1]]
+    assert events == [4, 2]
+
+
 def iterate_records(dataset, batch_size, max_steps=1):
     loader = Loader(dataset, batch_size, shuffle=False, max_steps=max_steps, prefetch=0)
     return (batch.records for batch in loader)
