@@ -6,7 +6,7 @@ import types
 import numpy as np
 import pytest
 
-from stepmark.errors import MismatchError
+from stepmark.errors import MismatchError, UsageError
 from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 TOKEN = "dummy-credential-of-a-test"
@@ -90,8 +90,6 @@ def send_reports(worker, name, create_value, saved_names=(), process_local=()):
     [
         ("access_token", lambda: TOKEN),
         ("_token", TOKEN.encode),
-        ("ticket", lambda: TOKEN),
-        ("url", lambda: f"https://store.test/model.npy?signature={TOKEN}"),
         ("headers", lambda: {"Authorization": f"Bearer {TOKEN}"}),
         ("session", lambda: types.SimpleNamespace(api_key=TOKEN)),
         ("options", lambda: {"http": types.SimpleNamespace(headers={"Authorization": TOKEN})}),
@@ -126,6 +124,70 @@ def test_other_strings_are_restored(name, value, saved_names):
 def test_credential_with_an_ordinary_name_is_not_stored():
     (worker := LocalWorker(2, [9])).run_job(send_reports, "ticket", lambda: TOKEN)
     assert TOKEN.encode() not in bytes(worker.snapshot)
+
+
+def read_before_assignment(worker, text, saved_names=(), process_local=()):
+    """Only the last step reads the text of the first."""
+    reporter = Reporter(saved_names, text="", length=None)
+    for step in worker.steps({"reporter": reporter}, process_local=process_local):
+        if step == 0:
+            reporter.text = text[:1] + text[1:]
+        elif step == 3:
+            reporter.length = len(reporter.text)
+    return reporter.length
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        TOKEN,
+        f"https://store.test/model.npy?signature={TOKEN}",
+        "1//0dummyRefreshToken0OfATest-L9Ir_dummyRefreshToken",
+        "https://hooks.test/services/T0/B0/dummyWebhookSecret0OfATest",
+        "dummyHeader0OfATest.dummyPayload0OfATest.sig",
+    ],
+)
+def test_long_text_that_state_dict_omits_is_refused_only_at_its_use(text):
+    (worker := LocalWorker(2, [9])).run_job(send_reports, "text", lambda: text)
+    assert text.encode() not in bytes(worker.snapshot)
+    check_job(send_reports, "text", lambda: text, step_count=3)
+    for kill_steps in ([1], [1, 2]):
+        with pytest.raises(UsageError, match='add "state/reporter<attributes>/text" to process_'):
+            LocalWorker(4, kill_steps).run_job(read_before_assignment, text)
+    check_job(read_before_assignment, text, ["text"], step_count=4)
+    declared = read_before_assignment, text, (), ["state/reporter<attributes>/text"]
+    assert LocalWorker(4, [1]).run_job(*declared) == 0
+
+
+@pytest.mark.parametrize("name", ["model-step-19.npy", "0123456789abcdef0123456789abcdef/best.npy"])
+def test_path_that_state_dict_omits_is_restored(tmp_path, name):
+    (path := tmp_path / name).parent.mkdir(exist_ok=True)
+    check_job(read_before_assignment, str(path), step_count=4)
+
+
+def test_omitted_text_beside_an_iterator_is_named():
+    def train(worker):
+        reporter = Reporter(["count"], count=0, text="", items=iter(()))
+        for _ in worker.steps({"reporter": reporter}):
+            reporter.text = TOKEN
+
+    assert list_lost_names(train) == ["state/reporter<attributes>/text"]
+
+
+def test_omitted_text_that_load_state_dict_assigns_is_restored():
+    class EncodingReporter(Reporter):
+        def state_dict(self):
+            return {"codes": list(self.text.encode())}
+
+        def load_state_dict(self, values):
+            self.text = bytes(values["codes"]).decode()
+
+    def train(worker):
+        for step in worker.steps(state := {"reporter": EncodingReporter(text="")}):
+            state["reporter"].text += f"the text of step {step};"
+        return state["reporter"].text
+
+    check_job(train, step_count=3)
 
 
 def test_setting_that_a_changed_program_replaces_is_named():

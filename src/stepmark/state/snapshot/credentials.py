@@ -1,5 +1,6 @@
 """Recognizes credentials in attributes, so that no snapshot stores them unasked."""
 
+import os
 import re
 from collections.abc import Iterator
 from dataclasses import is_dataclass
@@ -17,7 +18,10 @@ _CREDENTIAL_NAME = re.compile(
 _MINIMUM_TOKEN_LENGTH = 16
 """A shorter `token` is part of a text."""
 _PATH = re.compile(r"(?!.*[?@])(.*\.[a-z]\w{0,10}|(?=.*/)(?=.*[-_.]).*)")
-"""A file name, or a path. Base64 never has `/` with one of `-_.`, and a signed URL has `?`."""
+"""The form of a file name or a path. A signed URL has `?`."""
+_LONG_WORD = re.compile(r"[A-Za-z0-9+=%]{16}")
+"""A token can have the form of a path, as Google's `1//0g-...` does, but has such a part."""
+_MAXIMUM_PATH_LENGTH = 4096
 _MAXIMUM_FIELD_COUNT = 64
 """A larger dict holds data, such as a vocabulary, and not headers or options."""
 _MAXIMUM_VALUE_COUNT = 1024
@@ -39,8 +43,16 @@ def is_omitted_text(graph: Graph, value: Any) -> bool:
     """Whether it may be a credential, and no `state_dict` or key of the state has it."""
     if type(value) not in (str, bytes) or len(value) < _MINIMUM_TOKEN_LENGTH:
         return False
-    is_path = type(value) is str and _PATH.fullmatch(value)
-    return not is_path and not _is_in_state(graph, value)
+    return not (type(value) is str and _is_path(value)) and not _is_in_state(graph, value)
+
+
+def _is_path(text: str) -> bool:
+    """Its last long word must be in the name of an existing file or directory."""
+    if len(text) > _MAXIMUM_PATH_LENGTH or not _PATH.fullmatch(text):
+        return False
+    parts = text.split("/")
+    count = max((i + 1 for i, part in enumerate(parts) if _LONG_WORD.search(part)), default=0)
+    return not count or os.path.lexists("/".join(parts[:count]))
 
 
 def _list_credentials(graph: Graph, name: object, value: Any) -> Iterator[str | bytes]:
