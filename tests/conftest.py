@@ -29,6 +29,7 @@ RUN_ORDER = (
 
 def pytest_addoption(parser):
     parser.addoption("--fast", action="store_true", help="run the cross-section of fast_tier.py")
+    parser.addoption("--expensive", action="store_true", help="also run the tests that CI omits")
 
 
 def pytest_ignore_collect(collection_path, config):
@@ -58,6 +59,8 @@ def pytest_collection_modifyitems(config, items):
     if config.getoption("fast"):
         items[:] = fast_tier.select_items(items)
     for item in items:
+        if item.get_closest_marker("expensive") and not config.getoption("expensive"):
+            item.add_marker(pytest.mark.skip("runs only with --expensive"))
         for name in set(GROUPED_FIXTURES).intersection(item.fixturenames):
             item.add_marker(pytest.mark.xdist_group(name))
     items.sort(key=get_run_order)

@@ -112,7 +112,7 @@ def _read_validation_variables(trainer: Any) -> tuple[dict[str, Any], _Samplers]
         trainer.validating = True
         val_loop.setup_data()  # Lightning would do so in the first step that validates.
         trainer.training = True
-    loaders = val_loop._combined_loader.flattened if val_loop._combined_loader else ()
+    loaders = () if val_loop._combined_loader is None else val_loop._combined_loader.flattened
     for index, loader in enumerate(loaders):
         variables = {"loader": loader}
         if type(loader) is DataLoader:
