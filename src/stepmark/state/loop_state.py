@@ -5,7 +5,7 @@ import itertools
 import re
 import sys
 import weakref
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
@@ -205,10 +205,13 @@ class LoopState:
                 structure, dict(self._list_named_variables()).get
             ),
         )
-        if resize:
-            resize.finish_restore(self._state)
-            self._gradient_guard = resize.gradient_guard
         structure = restore.structure
+        if structure.missing_gradients or (resize and resize.has_gradients):
+            from stepmark.state.resharding.gradients import GradientGuard
+
+            self._gradient_guard = GradientGuard(origins, structure.missing_gradients)
+        if resize:
+            resize.finish_restore(self._state, self._gradient_guard)
         if structure.program != origins.program:
             self._gradient_flags.apply_changes(structure, origins.objects, self._consent)
             if structure.outlines and not self._consent.keeps_saved_values:
@@ -251,9 +254,11 @@ class LoopState:
 
         def iterate_batches() -> Iterator[BatchT]:
             self.start_loop(get_iterator())
-            if self._saved_callables or self._gradient_guard:
-                yield from map(self._begin_first_step, itertools.islice(batches, 1))
+            while self._saved_callables or self._gradient_guard:
+                has_step = yield from self._yield_step(batches)
                 self.check_first_step()
+                if not has_step:
+                    break
             yield from batches
 
         iterator = iterate_batches()
@@ -265,16 +270,20 @@ class LoopState:
         if self._initial_callables is None:
             self._start_loop(iterator)
 
-    def _begin_first_step(self, batch: BatchT) -> BatchT:
-        if self._gradient_guard:
-            self._gradient_guard.begin_first_step()
-        return batch
+    def _yield_step(self, batches: Iterator[BatchT]) -> Generator[BatchT, None, bool]:
+        """Return whether there was a batch."""
+        for batch in itertools.islice(batches, 1):
+            if self._gradient_guard:
+                self._gradient_guard.begin_step()
+            yield batch
+            return True
+        return False
 
     def check_first_step(self) -> None:
         """Call it after a step. The first may install the snapshot's hooks and functions again."""
         if guard := self._gradient_guard:
-            self._gradient_guard = None
-            guard.end_first_step()
+            guard.end_step()
+            self._gradient_guard = guard if guard.list_missing_keys() else None
         if saved_callables := self._saved_callables:
             self._saved_callables = {}
             owners = self._origins.list_owners(self._read_state().graph)
@@ -294,6 +303,8 @@ class LoopState:
         structure.variable_origins = self._variable_origins
         structure.name_orders = self._name_orders
         structure.schedule_digests = self._schedule_digests
+        if self._gradient_guard:
+            structure.missing_gradients = self._gradient_guard.list_missing_keys()
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)
         self._check.compare_variables(graph)

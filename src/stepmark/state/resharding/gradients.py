@@ -1,7 +1,7 @@
 """The gradients that a function in `reshard` does not provide. This module imports torch.
 
 A checkpoint does not show whether its gradients are partial sums, or those of an applied update.
-The first step does: it may clear them, but any other use is refused.
+The later steps do: they may clear them, but any other use is refused.
 """
 
 from collections.abc import Collection
@@ -52,38 +52,49 @@ class _MissingGradient(NamedTuple):
 
 
 class GradientGuard:
-    """Create it before the functions run.
+    """During each step, a placeholder stands for each gradient that no step has cleared yet.
 
     Args:
-        old_kinds: The result of `classify_gradients` for each old rank.
-        restored_origins: The initial objects that the snapshot itself restores.
+        saved_keys: The field `missing_gradients` of the restored snapshot.
     """
 
-    def __init__(
-        self, old_kinds: list[dict[str, int]], origins: Origins, restored_origins: Collection[str]
-    ) -> None:
-        self._kinds: dict[str, int] = {}
-        for origin, kind in (item for kinds in old_kinds for item in kinds.items()):
-            self._kinds[origin] = max(kind, self._kinds.get(origin, NO_GRADIENT))
-        self._origins, self._restored_origins = origins, set(restored_origins)
-        self._initial_gradients = {id(t): t.grad for t in _select_leaves(origins.objects.values())}
-        self._missing: list[_MissingGradient] = []
+    def __init__(self, origins: Origins, saved_keys: dict[str, str]) -> None:
+        self._origins, objects = origins, origins.objects
+        self._missing = [
+            _MissingGradient(key, objects[origin])
+            for origin, key in saved_keys.items()
+            if torch.is_tensor(objects.get(origin))
+        ]
+        self._initial_gradients = {id(t): t.grad for t in _select_leaves(objects.values())}
+        self._is_in_step = False
         self.refused_key: str | None = None
 
-    def add_value(self, key: str, value: Any) -> None:
-        """Call it once `value` has the result of the function for `key`."""
+    def add_value(
+        self, key: str, value: Any, kinds: dict[str, int], restored_origins: Collection[str]
+    ) -> None:
+        """Call it once `value` has the result of the function for `key`.
+
+        Args:
+            kinds: The largest results of `classify_gradients` on the old ranks.
+            restored_origins: The initial objects that the snapshot itself has restored.
+        """
         for tensor in _select_leaves(Target([value]).graph.objects):
             origin = self._origins.find_path(tensor) or ""
             initial = self._initial_gradients.get(id(tensor))
             is_assigned = tensor.grad is not None and tensor.grad is not initial
-            if (origin and origin in self._restored_origins) or is_assigned:
+            if (origin and origin in restored_origins) or is_assigned:
                 continue
-            kind = self._kinds.get(origin, self._kinds[""])
+            kind = kinds.get(origin, kinds[""])
             tensor.grad = torch.zeros_like(tensor) if kind == ZERO_GRADIENT else None
             if kind == NONZERO_GRADIENT:
                 self._missing.append(_MissingGradient(key, tensor))
 
-    def begin_first_step(self) -> None:
+    def list_missing_keys(self) -> dict[str, str]:
+        return {self._origins.find_path(tensor) or "": key for key, tensor in self._missing}
+
+    def begin_step(self) -> None:
+        self._is_in_step, self._initial_gradients = True, {}
+        self._missing = [missing for missing in self._missing if missing.tensor.grad is None]
         for missing in self._missing:
             tensor: Any = missing.tensor
             gradient = _Placeholder(missing, self)
@@ -91,13 +102,21 @@ class GradientGuard:
                 gradient = type(tensor)(gradient, tensor._spec, requires_grad=False)
             tensor.grad = gradient
 
-    def end_first_step(self) -> None:
-        """The step may have caught the error, or left a gradient for a later step."""
-        for key, tensor in self._missing:
-            if type(_get_local_tensor(tensor.grad)) is _Placeholder:
-                tensor.grad, self.refused_key = None, self.refused_key or key
-        if self.refused_key is not None:
-            raise _create_error(self.refused_key)
+    def end_step(self) -> None:
+        """Remove the placeholders, which no snapshot can hold."""
+        if not self._is_in_step:
+            return
+        self._is_in_step = False
+        self._missing = [
+            missing
+            for missing in self._missing
+            if type(_get_local_tensor(missing.tensor.grad)) is _Placeholder
+        ]
+        for _, tensor in self._missing:
+            tensor.grad = None
+        # The step may have caught the error. A resume could not find a tensor without an origin.
+        if (key := self.refused_key or self.list_missing_keys().get("")) is not None:
+            raise _create_error(key)
 
 
 class _Placeholder(torch.Tensor):
@@ -149,7 +168,7 @@ def _select_leaves(values: Collection[Any]) -> list[torch.Tensor]:
 def _create_error(key: str) -> MismatchError:
     return MismatchError(
         f"the old ranks had gradients in state key {key!r}, which reshard[{key!r}] has not "
-        "provided, and the first step after the resize has not cleared them before their use. "
-        "Resume with the old --workers and resize at a step that ends an update, or assign each "
+        "provided, and the steps since the resize have not cleared them before their use. "
+        "Go back to the old --workers and resize at a step that ends an update, or assign each "
         "parameter's .grad in that function"
     )

@@ -38,7 +38,7 @@ class Resize:
     Attributes:
         cursors: The cursor of each old rank.
         resharded_keys: The key paths of the saved values that the job's functions replace.
-        gradient_guard: Set by `finish_restore` if the old ranks had gradients at those key paths.
+        has_gradients: Whether the old ranks had gradients at those key paths.
     """
 
     def __init__(
@@ -76,40 +76,38 @@ class Resize:
         )
         self.cursors: list[object] = [summary["cursor"] for summary in summaries]
         self.resharded_keys = list(self._kept_origins)
-        self.gradient_guard: GradientGuard | None = None
-        self._gradient_kinds = [summary["gradient_kinds"] for summary in summaries]
+        kinds = (item for summary in summaries for item in summary["gradient_kinds"].items())
+        self._gradient_kinds = dict(sorted(kinds))  # Each origin keeps its largest.
+        self.has_gradients = any(self._gradient_kinds.values())
         structure = self._template.structure
         # The numbers belong to old rank 0, and a link may be that of a removed node.
         structure.step_numbers, structure.constant_links = {}, {}
         structure.changed_names = sorted({n for s in summaries for n in s["changed_names"]})
         for summary in summaries:
             structure.mapped_writes |= summary["mapped_writes"]
+            structure.missing_gradients |= summary["missing_gradients"]
             self._module_flags[0].remove_modes(summary["differing_modes"])
 
     def read_snapshot(self) -> memoryview:
         """Return the snapshot of this rank, without the values at `resharded_keys`."""
         return self._assembly.read_snapshot(self._new_nodes)
 
-    def finish_restore(self, state: object) -> None:
+    def finish_restore(self, state: object, guard: "GradientGuard | None") -> None:
         """Call it once `state` has the snapshot's values. It runs the job's functions in order."""
         reseed_generators(
             self._old_generators, self._new_generators, self._context.rank, self._seed_functions
         )
         open_snapshot = functools.lru_cache(maxsize=2)(self._open_snapshot)
-        if any(kinds.get("") for kinds in self._gradient_kinds):
-            from stepmark.state.resharding.gradients import GradientGuard
-
-            structure = self._template.structure
-            origins = structure.origins.items()
-            restored = [o for index, o in origins if structure.nodes[index].kind != "reference"]
-            self.gradient_guard = GradientGuard(self._gradient_kinds, self._origins, restored)
+        structure = self._template.structure
+        origins = structure.origins.items()
+        restored = {o for index, o in origins if structure.nodes[index].kind != "reference"}
         for key, kept_origins in self._kept_origins.items():
             container, entry_key = find_live_entry(state, key)
             self._module_flags[0].apply_to(key, container[entry_key])
             old = OldValues(key, self._parts.rank_count, open_snapshot, self._origins.classes)
             assign_value(state, key, self._functions[key](old), self._origins, kept_origins)
-            if self.gradient_guard:
-                self.gradient_guard.add_value(key, container[entry_key])
+            if guard:
+                guard.add_value(key, container[entry_key], self._gradient_kinds, restored)
 
     def _raise_refusal(self, refusal: str | None) -> None:
         if refusal:
@@ -158,6 +156,7 @@ class Resize:
             "changed_names": structure.changed_names,
             "differing_modes": self._module_flags[0].compare_with(self._module_flags[rank]),
             "mapped_writes": structure.mapped_writes,
+            "missing_gradients": structure.missing_gradients,
             "gradient_kinds": self._classify_gradients(snapshot),
         }
 

@@ -175,6 +175,8 @@ class Structure(_CommonFields):
     constant_links: dict[Index, Link] = {}
     # The function and number of the `for` statement that was asking for a batch.
     loop_location: str = ""
+    # By the origin of a tensor whose gradient a resize has dropped, its key path in `reshard`.
+    missing_gradients: dict[str, str] = {}
 
 
 class StructureV1(_CommonFields):

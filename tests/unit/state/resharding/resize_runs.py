@@ -58,6 +58,7 @@ def resize_ranks(
     read_result=lambda state, *_: state,
     enter_rank=ignore_rank,
     run_first_step=lambda _: None,
+    handle_snapshot=lambda _: None,
     **options,
 ):
     """Return `read_result` of each new rank. A first pass collects what the ranks exchange."""
@@ -78,7 +79,7 @@ def resize_ranks(
             for _ in loop_state.wrap_batches(iter([0])):
                 run_first_step(state)
             assert not loop_state.lost_names
-            write_snapshot(loop_state)
+            handle_snapshot(write_snapshot(loop_state))
             results.append(read_result(state, rank, world_size))
 
     for rank in range(world_size):

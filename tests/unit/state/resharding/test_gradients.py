@@ -1,4 +1,4 @@
-"""A resize never drops gradients that the first step would use."""
+"""A resize never drops gradients that a step would use."""
 
 import contextlib
 
@@ -9,6 +9,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 from stepmark.errors import MismatchError
+from tests.unit.state.helpers import create_loop_state
 from tests.unit.state.resharding.test_torch_values import create_mesh, resize_ranks, save_ranks
 
 REFUSAL = r"had gradients in state key 'model'.*resize at a step that ends an update"
@@ -49,7 +50,6 @@ def catch_error(state):
         lambda state: create_optimizer(state).step(),
         lambda state: nn.utils.clip_grad_norm_(state["model"].parameters(), 1),
         lambda state: state["model"].weight.grad.data.norm(),
-        lambda _: None,
     ],
 )
 @pytest.mark.parametrize("accumulating_rank", [0, 1])
@@ -73,6 +73,23 @@ def test_step_that_begins_by_clearing_the_gradients_is_accepted(clear):
     parts = save_ranks(2, create_state, accumulate)
     for model in resize_model(parts, lambda state: (clear(state), accumulate(state))):
         assert model.weight.grad.tolist() == [[1, 2]] and model.unused.grad is None
+
+
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_gradient_stays_missing_through_steps_and_a_resume(is_cleared):
+    snapshots = []
+    options = {"create_functions": lambda *_: {"model": lambda old: old[0]}}
+    parts = save_ranks(2, create_state, accumulate)
+    resize_ranks(parts, 3, create_state, handle_snapshot=snapshots.append, **options)
+    loop_state = create_loop_state(state := create_state(), save_variables=False)
+    loop_state.restore_snapshot(snapshots[0], 1)
+    with contextlib.nullcontext() if is_cleared else pytest.raises(MismatchError, match=REFUSAL):
+        for step in loop_state.wrap_batches(iter(range(4))):
+            if step == 1 and is_cleared:
+                state["model"].zero_grad()
+            elif step > 1:
+                accumulate(state)
+        assert state["model"].weight.grad.tolist() == [[2, 4]]
 
 
 def test_gradients_of_zero_are_kept():
