@@ -49,6 +49,8 @@ class InputContext:
         sampler_version: The version of the record order with which the job started.
         saved_fingerprint: The checkpoint's result of get_fingerprint. Empty for a new job.
         accepted_changes: The arguments of --allow-change that apply to the checkpoint.
+        check_dataset_consent: Refuses a stale --allow-change dataset. A source without that
+            fingerprint calls it before it accepts other data.
         create_origin_finder: Its result is valid until the state changes.
         job_ranks: The job's rank for each `rank`, if only some of its ranks take part.
         file_lists: None outside a worker.
@@ -68,6 +70,7 @@ class InputContext:
     sampler_version: int = field(default_factory=get_sampler_version)
     saved_fingerprint: Mapping[str, str] = field(default_factory=dict)
     accepted_changes: Collection[str] = ()
+    check_dataset_consent: Callable[[], None] = lambda: None
     create_origin_finder: Callable[[], FindOrigin] | None = None
     job_ranks: tuple[int, ...] = ()
     file_lists: FileListStore | None = None

@@ -54,12 +54,16 @@ class ChangeConsent:
             )
 
     def check_dataset(self, saved: Mapping[str, str], current: Mapping[str, str]) -> None:
-        """Call it after the restore, with the input's fingerprints. A scheduler repeats options."""
+        """Call it after the restore, with the input's fingerprints."""
+        if saved.get(DATASET_CHANGE) not in (None, current.get(DATASET_CHANGE)):
+            self.check_dataset_consent()
+
+    def check_dataset_consent(self) -> None:
+        """Call it for a dataset that has changed. A scheduler repeats options."""
         session = self._session
         permission = f"{DATASET_CHANGE}@{session.assignment.start_step}"
-        is_changed = saved.get(DATASET_CHANGE) not in (None, current.get(DATASET_CHANGE))
-        is_repeated = DATASET_CHANGE in self._saved_names
-        if is_changed and is_repeated and permission not in session.accepted_changes:
+        is_repeated = DATASET_CHANGE in self._saved_names.intersection(session.accepted_changes)
+        if is_repeated and permission not in session.accepted_changes:
             raise MismatchError(
                 "the dataset has changed since the checkpoint, whose launch already had "
                 f"--allow-change {DATASET_CHANGE}, so this command may be stale. To accept this "

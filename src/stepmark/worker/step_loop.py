@@ -376,6 +376,7 @@ class StepLoop(Generic[BatchT]):
             saved_dataset=saved_fingerprint.get("dataset", ""),
             saved_fingerprint=saved_fingerprint,
             accepted_changes=session.accepted_changes,
+            check_dataset_consent=self._consent.check_dataset_consent,
             create_origin_finder=self._state.create_origin_finder,
         )
         self._source.open(context)

@@ -96,6 +96,38 @@ def test_repeated_option_accepts_no_second_change_of_the_dataset(job):
     assert {step for step, _, _ in read_lines(job)} == {0, 1, 2, 3}
 
 
+TORCH_JOB = """
+from pathlib import Path
+from torchdata.stateful_dataloader import StatefulDataLoader
+from stepmark.integrations.torch import TorchLoader
+
+
+def train(worker):
+    first, end = map(int, Path(__file__).with_name("settings").read_text().split())
+    loader = TorchLoader(StatefulDataLoader(list(range(first, first + 8)), 1))
+    for batch in worker.steps({}, loader):
+        worker.emit(b"%d " % batch.records.item())
+        if batch.step + 1 == end:
+            worker.finish()
+"""
+
+
+def test_repeated_option_accepts_no_second_change_of_a_torch_loader(cluster, tmp_path):
+    pytest.importorskip("torchdata")
+    (tmp_path / "job.py").write_text(TORCH_JOB)
+
+    def run_with_data(first, step, allow_change, exit_code=0):
+        (tmp_path / "settings").write_text(f"{first} {step + 1}")
+        options = {"continue_after": step, "allow_change": allow_change} if step else {}
+        return cluster.run(f"{tmp_path}/job.py:train", exit_code=exit_code, workers=1, **options)
+
+    run_with_data(0, 0, None)
+    run_with_data(10, 1, "dataset")
+    assert "--allow-change dataset@2" in run_with_data(20, 2, "dataset", 1).read_log()
+    run_with_data(10, 2, "dataset")
+    assert run_with_data(20, 3, "dataset@3").read_output() == b"0 11 12 23 "
+
+
 def test_misspelled_name_of_a_change_is_refused(job):
     job.configure(batch_size=4, max_steps=1)
     log = job.run(exit_code=1, allow_change=["msgspec", "datset"], **OPTIONS)

@@ -288,7 +288,11 @@ def fit_module_loaders(create_trainer):
         num_sanity_val_steps=-1,
         inference_mode=False,
         gradient_clip_val=0.1,
-        logger=[RowLogger(), loggers.TensorBoardLogger("logs", default_hp_metric=False), loggers.CSVLogger("logs")],
+        logger=[
+            RowLogger(),
+            loggers.TensorBoardLogger("logs", default_hp_metric=False),
+            loggers.CSVLogger("logs"),
+        ],
     )
     trainer.fit(CompleteClassifier())
     return trainer

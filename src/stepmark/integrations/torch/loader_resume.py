@@ -46,6 +46,8 @@ class Attempt:
     compares_variables: bool = True
     assigns_values: bool = False
     """It first gives the variables their saved values, because steps may have changed them."""
+    accepts_other_data: bool = False
+    """Only --allow-change permits it."""
 
 
 class LoaderResume:
@@ -75,6 +77,8 @@ class LoaderResume:
             ):
                 failure = failure if attempt.assigns_values else trial_failure
                 continue
+            if attempt.accepts_other_data:
+                self._context.check_dataset_consent()
             if not attempt.compares_variables:
                 logger.warning("TorchLoader resumes unverified: %s", failure or "its epochs differ")
             elif failure and attempt.compares_batches and not attempt.assigns_values:
@@ -108,6 +112,8 @@ class LoaderResume:
                 f"{describe_differences(names)}. --allow-change dataset continues by count, which "
                 "may skip or repeat records of the current epoch"
             )
+        if names:
+            self._context.check_dataset_consent()
 
     def _map_position(self) -> LoaderPosition:
         """Return the position after the checkpoint, in batches and epochs of their present sizes.
@@ -141,7 +147,12 @@ class LoaderResume:
             end = LoaderPosition(target.epoch, target.index, saved.loader_state)
             yield from self._generate_recorded_attempts(new_epoch, end)
         if is_moved or self._context.is_input_changed:
-            yield Attempt(new_epoch, compares_batches=False, compares_variables=False)
+            yield Attempt(
+                new_epoch,
+                compares_batches=False,
+                compares_variables=False,
+                accepts_other_data=not is_moved,
+            )
 
     def _generate_recorded_attempts(
         self, new_epoch: LoaderPosition, end: LoaderPosition
@@ -162,9 +173,10 @@ class LoaderResume:
         if uses_state:
             hints = [*latest, new_epoch, *([LoaderPosition()] if new_epoch.epoch else [])]
         if uses_state or self._context.is_input_changed:
-            yield from (Attempt(hint, compares_batches=False) for hint in hints)
+            for hint in hints:
+                yield Attempt(hint, compares_batches=False, accepts_other_data=not uses_state)
         if self._context.is_input_changed:
-            yield Attempt(saved.origin, compares_variables=False)
+            yield Attempt(saved.origin, compares_variables=False, accepts_other_data=True)
 
     def _is_usable_hint(self, position: LoaderPosition) -> bool:
         """A hint's batches are read twice, so it must skip at least as many."""
