@@ -14,6 +14,7 @@ from stepmark.agent.actions import (
     StartSeal,
     StartUnitListing,
     StartUpload,
+    StartVerification,
 )
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.machine import AgentMachine
@@ -159,6 +160,9 @@ class AgentNode(Node):
                     self._start_task(
                         "upload", transfers.upload_part(action), machine.handle_upload_done
                     )
+                case StartVerification():
+                    work = transfers.verify_buffer(action)
+                    self._start_task("verification", work, machine.handle_verification_done)
                 case StartSave() | StartRelease():
                     work = self.files.evict_buffer(self, action)
                     self._start_task("eviction", work, machine.handle_eviction_done)

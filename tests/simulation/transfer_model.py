@@ -10,6 +10,7 @@ from stepmark.agent.actions import (
     StartSeal,
     StartUnitListing,
     StartUpload,
+    StartVerification,
 )
 from stepmark.parts.blocks import (
     CHANGED_BUFFER_ERROR,
@@ -85,6 +86,10 @@ class Transfers:
             upload = Upload(action.snapshot, error=str(error))
         self._cluster.checker.observe_upload_end(content, buffers[action.buffer_index])
         return upload
+
+    def verify_buffer(self, action: StartVerification) -> Iterator[float]:
+        yield self._draw_seconds(0.02)
+        return compute_digest(self._agent.buffers[action.buffer_index][0]) == action.digest
 
     def restore_part(self, action: StartRestore) -> Iterator[float]:
         part, buffers = action.restore.part, self._agent.buffers

@@ -128,8 +128,15 @@ class Session:
         elif self._assignment.start_step is not None:
             yield from self._restore_snapshot()
         world_size = self._assignment.world_size
-        checker.observe_start(self._generation, self._rank, world_size, machine.step, self._state)
+        start = (self._generation, self._rank, world_size, machine.step, self._state)
+        if is_provisional := self.worker.directive.is_provisional:
+            self._cluster.log_event(self.worker.agent.info.name, "provisional", rank=self._rank)
+        else:
+            checker.observe_start(*start)
         yield from self._run_collective(0)
+        if is_provisional:  # Only now does the job's code get the state.
+            yield from self._wait_until(lambda directive: not directive.is_provisional)
+            checker.observe_start(*start)
         machine.start_stepping(len(self._expected_states))
         if self.worker.directive.is_resize_pending:
             self._set_activity("holding")

@@ -77,6 +77,15 @@ class StartRestore:
 
 
 @dataclass(frozen=True)
+class StartVerification:
+    """Compare the buffer's first size bytes with digest. Answered by handle_verification_done."""
+
+    buffer_index: int
+    size: int
+    digest: bytes
+
+
+@dataclass(frozen=True)
 class StartSave:
     """Copy the buffer to a file. Answered by handle_eviction_done, soon even if the disk hangs."""
 
@@ -126,6 +135,7 @@ AgentAction = (
     | StartUnitListing
     | StartUpload
     | StartRestore
+    | StartVerification
     | StartSave
     | StartRelease
     | StartRewrite

@@ -8,6 +8,8 @@ Invariants:
   that has been withdrawn.
 - A part is checked against the manifest's digest before the worker may restore from it, and an
   earlier generation's snapshot against its seal before it is uploaded.
+- A provisional worker's part is checked against the digest that the manifest will have. Its buffer
+  is neither written nor released while that assignment lasts.
 
 When memory is bounded, only the resident buffer is offered, and the others are released:
 - The newest snapshot and the last committed part are copied to the disk first, unless the ranks
@@ -28,6 +30,7 @@ from stepmark.agent.actions import (
     StartSeal,
     StartUnitListing,
     StartUpload,
+    StartVerification,
 )
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.buffer_copies import DiskCopies
@@ -42,6 +45,11 @@ from stepmark.protocol.agent import (
     Upload,
 )
 from stepmark.protocol.worker import RestoredPart
+from stepmark.quorum.record import Part
+
+
+def _describe_restored_part(part: Part) -> BufferContent:
+    return BufferContent(seal=Seal(part.digest), restored_size=part.size)
 
 
 class BufferState:
@@ -59,6 +67,9 @@ class BufferState:
         self.running_upload: StartUnitListing | StartUpload | None = None
         self.running_restore: StartRestore | None = None
         self._running_seal: StartSeal | None = None
+        self._verification: StartVerification | None = None
+        """Of the provisional snapshot. After a mismatch, the worker waits for the commit."""
+        self._is_verifying = self._is_verified = False
         self._uploads: dict[int, Upload] = {}
         """By buffer index: the snapshot of each open attempt, and its result once there is one."""
         self._newest_index = self._committed_index = 0
@@ -68,7 +79,7 @@ class BufferState:
         """A preload that found damage is repeated after the assignment, which then reports it."""
 
     def enter_generation(self) -> None:
-        self.restored = self._damaged = None
+        self.restored = self._damaged = self._verification = None
         self.copies.abandoned_digests.clear()
 
     def create_index(self, job_id: int, rank: int | None) -> BufferIndex:
@@ -130,22 +141,43 @@ class BufferState:
         started, self.running_restore = self.running_restore, None
         assert started
         part, index = started.restore.part, started.buffer_index
-        self.contents[index] = (
-            BufferContent(seal=Seal(part.digest), restored_size=part.size)
-            if verified
-            else BufferContent()
-        )
+        self.contents[index] = _describe_restored_part(part) if verified else BufferContent()
         if directive.restore is None or not directive.restore.has_same_objects(started.restore):
             return False
         if verified:
-            self._newest_index = self._committed_index = self.resident_index = index
-            self.copies.newest_digest = self.copies.committed_digest = part.digest
-            self._is_offered = False
-            self.restored = RestoredPart(index, part.size)
-            self._restored_digest = part.digest
+            self._accept_part(index, part)
         elif is_damaged:
             self._damaged = (directive.restore, directive.assignment)
         return True
+
+    def finish_verification(self, verified: bool) -> None:
+        self._is_verifying, self._is_verified = False, verified
+
+    def get_worker_part(self, directive: AgentDirective) -> RestoredPart | None:
+        """Return the part of directive.worker_assignment, once it is verified."""
+        if (provisional := directive.provisional) is None:
+            return self.restored
+        if checked := self._get_verified_snapshot(provisional.part_digest):
+            return RestoredPart(checked.buffer_index, checked.size)
+        return self.restored if self._restored_digest == provisional.part_digest else None
+
+    def reconcile_verification(
+        self, directive: AgentDirective, has_no_writer: bool
+    ) -> list[AgentAction]:
+        """Call it after reconcile_upload, which chooses the buffer of a snapshot on the disk."""
+        provisional = directive.provisional
+        if not (provisional and has_no_writer) or self._verification or self._is_verifying:
+            return []
+        for index, content in enumerate(self.contents):
+            if content.snapshot and content.part_digest == provisional.part_digest:
+                size, self._is_verifying, self._is_verified = (
+                    content.snapshot.part_size,
+                    True,
+                    False,
+                )
+                self._verification = StartVerification(index, size, provisional.part_digest)
+                return [self._verification]
+        return []
 
     def reconcile_upload(self, directive: AgentDirective, has_no_writer: bool) -> list[AgentAction]:
         """has_no_writer: every worker of an earlier generation has been reaped."""
@@ -196,7 +228,9 @@ class BufferState:
     def reconcile_restore(
         self, directive: AgentDirective, has_no_writer: bool
     ) -> list[AgentAction]:
-        restore = directive.restore
+        restore, provisional = directive.restore, directive.provisional
+        if restore and provisional and restore.part.digest != provisional.part_digest:
+            restore = None
         if restore and self.restored and self._restored_digest != restore.part.digest:
             self.restored = None  # A preloaded part of another rank or checkpoint.
         if running := self.running_restore:
@@ -208,14 +242,20 @@ class BufferState:
         if restore is None or self.restored or (restore, directive.assignment) == self._damaged:
             return []
         digests = [content.part_digest for content in self.contents]
-        if restore.part.digest in digests:
+        if self._is_verifying:
+            return []
+        if checked := self._get_verified_snapshot(restore.part.digest):
+            if directive.assignment:  # Until then, the commit may need the snapshot.
+                self.contents[checked.buffer_index] = _describe_restored_part(restore.part)
+                self._accept_part(checked.buffer_index, restore.part)
+        elif restore.part.digest in digests:
             index = digests.index(restore.part.digest)
             if has_no_writer or not (self._is_offered and index == self.free_index):
                 self.running_restore = StartRestore(restore, index, download=False)
         elif self._running_eviction:
             return [CancelTransfer("eviction")]
         elif has_no_writer and not (self.running_upload or self._running_seal):
-            self.contents = [BufferContent()] * len(self.contents)
+            self.contents, self._verification = [BufferContent()] * len(self.contents), None
             index = self.resident_index = self.resident_index if self.is_bounded else 1
             disk_index = self.copies.find_part(restore.part.digest)
             self.running_restore = StartRestore(restore, index, True, disk_index)
@@ -235,7 +275,7 @@ class BufferState:
         is_settled = directive.has_group or directive.bounds_memory
         if not (self.is_bounded and is_settled and has_no_writer) or self.running_restore:
             return []
-        if directive.restore and not self.restored:
+        if directive.provisional or (directive.restore and not self.restored):
             return []
         busy_indexes = {*self._uploads, *([self.free_index] if self._is_offered else [])}
         busy_indexes |= {t.buffer_index for t in (self.running_upload, self._running_seal) if t}
@@ -257,6 +297,20 @@ class BufferState:
             self.copies.finish_save(started, has_succeeded)
         else:
             self.allocated_indexes.discard(started.buffer_index)
+
+    def _accept_part(self, index: int, part: Part) -> None:
+        self._newest_index = self._committed_index = self.resident_index = index
+        self.copies.newest_digest = self.copies.committed_digest = part.digest
+        self._is_offered, self._verification = False, None
+        self.restored = RestoredPart(index, part.size)
+        self._restored_digest = part.digest
+
+    def _get_verified_snapshot(self, digest: bytes) -> StartVerification | None:
+        checked = self._verification if self._is_verified else None
+        is_held = (
+            checked and checked.digest == digest == self.contents[checked.buffer_index].part_digest
+        )
+        return checked if is_held else None
 
     def _start_eviction(self, index: int, may_save: bool) -> AgentAction:
         if may_save and self.copies.needs_save(self.contents[index]):
@@ -317,7 +371,7 @@ class BufferState:
                 return
             if not is_in_memory:  # The upload loads it.
                 self.contents[self.resident_index] = self.copies.contents[disk_index]
-                self.restored = None
+                self.restored = self._verification = None
         for index, content in enumerate(self.contents):
             if content.snapshot and content.describe_snapshot() == local:
                 self._is_offered &= index != self.free_index

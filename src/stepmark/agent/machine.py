@@ -229,6 +229,10 @@ class AgentMachine:
             self._failure = Failure(directive.generation, "fatal", step, message)
         return self._reconcile_state(now)
 
+    def handle_verification_done(self, now: float, verified: bool) -> list[AgentAction]:
+        self.buffers.finish_verification(verified)
+        return self._reconcile_state(now)
+
     def handle_eviction_done(self, now: float, has_succeeded: bool) -> list[AgentAction]:
         self.buffers.finish_eviction(has_succeeded)
         return self._reconcile_state(now)
@@ -274,6 +278,7 @@ class AgentMachine:
         has_no_writer = not self._worker.is_fenced(directive)
         actions = [
             *self.buffers.reconcile_upload(self._whole_directive, has_no_writer),
+            *self.buffers.reconcile_verification(directive, has_no_writer),
             *self.buffers.reconcile_restore(directive, has_no_writer),
             *self.buffers.reconcile_eviction(
                 directive,
@@ -319,17 +324,24 @@ class AgentMachine:
         ):
             worker.killed = True
             return [KillWorker()]
+        part = buffers.get_worker_part(directive)
+        if worker.is_withdrawn(directive, part):
+            # The failure keeps the next process from getting a rank in this generation.
+            self._record_exit_failure(-signal.SIGKILL, self._progress.step)
+            worker.killed = True
+            return [KillWorker()]
         if not worker.ready:
             return []
         if assignment := self._get_runnable_assignment():
             worker.assigned_generation = directive.generation
+            worker.provisional = directive.provisional
         elif not (worker.early or worker.assigned_generation) and self._has_launch_environment():
             worker.early = self.prestart.start_worker(now, directive)
         previous = worker.directive
         worker.directive = WorkerDirective(
             directive.generation,
             assignment,
-            buffers.restored if assignment else None,
+            part if assignment else None,
             buffers.offer_free_buffer(directive) if assignment else None,
             buffers.free_index,
             directive.committed_attempt,
@@ -343,6 +355,7 @@ class AgentMachine:
             forecast=worker.early.forecast if worker.early else None,
             resident_index=self.get_resident_index(),
             job_id=directive.job_id,
+            is_provisional=worker.provisional is not None,
         )
         return [] if worker.directive == previous else [worker.directive]
 
@@ -396,7 +409,7 @@ class AgentMachine:
         return now - max(self._running_time, self._progress_time)
 
     def _get_runnable_assignment(self) -> Assignment | None:
-        assignment = self.directive.assignment
+        assignment = self.directive.worker_assignment
         if self.directive.is_last or (self._failure and not self._worker.assigned_generation):
             return None
         if self._worker.early and not self._worker.early.is_waiting:

@@ -25,6 +25,7 @@ from stepmark.agent.actions import (
     StartSeal,
     StartUnitListing,
     StartUpload,
+    StartVerification,
 )
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.cpu_activity import CpuActivity
@@ -55,6 +56,7 @@ from stepmark.transport.streams import call_in_task_group
 
 ResultT = TypeVar("ResultT")
 LIBRARY_BYTES = 200 << 20
+TASKS = ("seal", "upload", "verification", "restore", "rewrite", "archive", "eviction")
 
 
 class AgentNode:
@@ -83,10 +85,7 @@ class AgentNode:
             config, tasks, self._handle_worker_message, self._handle_tick, self._machine.prestart
         )
         # One thread for each kind of task, because a lowered priority cannot be raised again.
-        self._executors = {
-            task: ThreadPoolExecutor(1)
-            for task in ("seal", "upload", "restore", "rewrite", "archive", "eviction")
-        }
+        self._executors = {task: ThreadPoolExecutor(1) for task in TASKS}
         self._awaited_executor = ThreadPoolExecutor(1)
         """For an upload that the job waits for. It precedes the fragments that the machine gets."""
         self._running: dict[str, Transfer] = {}
@@ -222,7 +221,8 @@ class AgentNode:
                     work = partial(transfers.list_unit_ids, action)
                     self._start_task("upload", work, machine.handle_upload_done)
                 case StartUpload():
-                    if machine.directive.local_snapshot:  # The last worker's pages would idle.
+                    if machine.directive.local_snapshot and not machine.directive.provisional:
+                        # The last worker's pages would idle.
                         self._reserve_state_memory(action.snapshot.part_size)
                     self._start_task(
                         "upload",
@@ -231,6 +231,9 @@ class AgentNode:
                         *self._plan_upload(action),
                         is_awaited=action.snapshot.held,
                     )
+                case StartVerification():
+                    check = partial(transfers.verify_buffer, action)
+                    self._start_task("verification", check, machine.handle_verification_done)
                 case StartSave() | StartRelease():
                     eviction = partial(transfers.evict_buffer, action)
                     self._start_task("eviction", eviction, machine.handle_eviction_done)

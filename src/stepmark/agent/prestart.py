@@ -144,7 +144,7 @@ class PrestartPolicy:
             if is_bound or not self._config.prestart:
                 return True
             reason = MEMORY_ERROR if self.is_memory_short else ""
-        elif assignment := directive.assignment:
+        elif assignment := directive.worker_assignment:
             reason = early.describe_mismatch(
                 assignment, self._new_job_versions
             ) or self._describe_hang(now - early.start_time, directive, early)
@@ -170,7 +170,8 @@ class PrestartPolicy:
     def _describe_hang(self, seconds: float, directive: AgentDirective, early: EarlyStart) -> str:
         usual_seconds = max(self._setup_seconds, directive.outlook.setup_seconds)
         timeout = SLOWDOWN_FACTOR * usual_seconds + MARGIN_TIMEOUTS * self._config.failure_timeout
-        is_evicted = directive.assignment is not None and directive.assignment.restart_worker
+        assignment = directive.worker_assignment
+        is_evicted = assignment is not None and assignment.restart_worker
         if early.is_waiting or not (is_evicted or seconds > timeout):
             return ""
         return f"its set-up has not ended after {seconds:.0f} s; it takes {usual_seconds:.0f} s"

@@ -14,6 +14,7 @@ from stepmark.agent.actions import (
     StartSeal,
     StartUnitListing,
     StartUpload,
+    StartVerification,
 )
 from stepmark.agent.archive_tasks import ArchiveTaskRunner
 from stepmark.agent.buffer_files import BufferFiles, round_to_pages
@@ -166,6 +167,10 @@ class Transfers:
                     self._cache_bases(digests)
                 return True, None
         return False, None
+
+    def verify_buffer(self, action: StartVerification, _transfer: Transfer) -> bool:
+        buffer = self._buffers[action.buffer_index].get_view(action.size)
+        return matches_digest(buffer, action.digest)
 
     def evict_buffer(self, action: StartSave | StartRelease, transfer: Transfer) -> bool:
         """Return whether it succeeded."""

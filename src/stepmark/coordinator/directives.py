@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from collections.abc import Collection, Iterable, Mapping, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import force_setattr, replace
@@ -22,6 +22,7 @@ from stepmark.protocol.agent import (
     LocalSnapshot,
     Permit,
     Placement,
+    ProvisionalAssignment,
     Restore,
     Rewrite,
     SharingPlan,
@@ -60,6 +61,7 @@ class DirectiveInputs:
     uncommitted_restores: Mapping[int, Restore] | None = None
     """By rank. They replace the parts of the newest checkpoint."""
     bounded_machines: Set[str] = frozenset()
+    provisional: Mapping[int, ProvisionalAssignment] = field(default_factory=dict)
 
 
 class _DeltaBases(NamedTuple):
@@ -336,4 +338,5 @@ def _build_directive(
         paced_placement=placements[1],
         sharing=sharing_plans.get(rank),
         archive_task=inputs.archive_tasks.get(process_id),
+        provisional=inputs.provisional.get(process_id),
     )

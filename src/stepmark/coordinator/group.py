@@ -39,7 +39,9 @@ class RankGroup:
         assignments: dict[int, Assignment],
         allocate_attempt: Callable[[], int],
         failed_steps: Collection[int] = (),
+        has_early_start: bool = False,
     ) -> None:
+        """has_early_start: the workers were provisional, so their start's duration is unknown."""
         self.assignments = assignments
         names = (context.registry.agents[process_id].info.name for process_id in assignments)
         self.extra_agent_names = tuple(filter(is_extra_agent, names))
@@ -72,6 +74,7 @@ class RankGroup:
         self._generation = record.version.generation
         self._start_time = self._event_time = self._scan_time = now
         self._stalled_stop = StalledStopDetector(context.config, self._start_step)
+        self._has_early_start = has_early_start
         self._accepted_revision = -1
         self._interruption_time: float | None = None
         self._membership_revision = -1
@@ -294,7 +297,8 @@ class RankGroup:
         self.has_returned = activities == {"returned"} and len(exceptional) == len(self.reports)
         if not self.is_running:
             self.is_running = True
-            self._history.record_recovery(now - self._start_time)
+            if not self._has_early_start:
+                self._history.record_recovery(now - self._start_time)
             self._start_time = self._event_time = now
             self.checkpoints.handle_ranks_restored(now)
             setups = [r.prestart.setup_seconds for r in self.reports if not r.prestart.is_enabled]

@@ -32,6 +32,7 @@ from stepmark.coordinator.scheduling.launches import (
     is_launch_recorded,
 )
 from stepmark.coordinator.scheduling.moves import Moves
+from stepmark.coordinator.scheduling.provisional import ProvisionalGroup
 from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.spares import list_spares
 from stepmark.coordinator.scheduling.trial import TrialPhase
@@ -106,6 +107,7 @@ class Leader:
         self._membership = membership
         self._operations = operations
         self._directives = Directives(context)
+        self._provisional = ProvisionalGroup(context, self.formation, self.set_commit)
         self._drain_preloads = DrainPreloads(context)
         self._storage_view = StorageView(context)
         self._profile_log = ProfileLog(context)
@@ -240,8 +242,8 @@ class Leader:
         context, record = self._context, self.record
         if not self._must_stop:
             self.formation.update_extra_agents(now, record, self.group, self.draining)
-        if self.group is None:
-            self._form_group(now)
+        if self.group is None and (decision := self._form_group(now)):
+            return decision
         if (group := self.group) is None:
             is_draining = context.info.process_id in self.draining
             return LeaderDecision.RELEASE_LEADERSHIP if is_draining else LeaderDecision.CONTINUE
@@ -354,32 +356,38 @@ class Leader:
             now, group.reports, checkpoint, self.storage, has_spare
         )
 
-    def _form_group(self, now: float) -> None:
-        context, record = self._context, self.record
+    def _form_group(self, now: float) -> LeaderDecision | None:
+        """Return a decision if this generation can have no group."""
+        context, record, provisional = self._context, self.record, self._provisional
         has_agents = len(context.registry.agents) >= record.world_size
         if context.config.target is not None and not self.set_commit.is_complete(record):
             self.set_commit.advance_commit(now, record, self.storage, not self._must_stop)
-            if has_agents or self._must_stop:  # Otherwise the formation only explains the wait.
-                return
+            provisional.update_assignments(now, record, self.draining, self._must_stop)
+            if has_agents or self._must_stop or provisional.has_started:
+                return None  # Otherwise the formation only explains the wait.
         if context.config.target is None or self._must_stop:
             self._end_job("stopped")
-            return
+            return None
         if (step := record.get_committed_step()) > (context.config.stop_at_step or step):
             self._fail_launch(
                 f"--stop-at-step {context.config.stop_at_step} precedes the committed step {step}; "
                 "first run `stepmark rollback`, or start from an archive with --from-step"
             )
-            return
+            return None
         if refusal := find_resize_refusal(context, record):
             raise StepmarkError(refusal)
         # A pending write may retire the fragments that a restore would read.
         if self._proposer.pending or self.rewrites.import_count:
-            return
+            return None
         if record.world_size != context.config.workers or context.info.process_id in self.draining:
-            return
+            return None
         if has_agents and not is_launch_recorded(context, record):
-            return
-        if assignments := self.formation.assign_ranks(now, record, self.draining):
+            return None
+        if not provisional.has_started:
+            assignments = self.formation.assign_ranks(now, record, self.draining)
+        elif not (assignments := provisional.confirm_assignments(record, self.draining)):
+            return LeaderDecision.START_GENERATION
+        if assignments:
             failed_steps = self.recorder.create_attribution(record).list_failed_steps()
             self.group = RankGroup(
                 context,
@@ -389,9 +397,11 @@ class Leader:
                 assignments,
                 self._attempts.allocate_number,
                 failed_steps,
+                provisional.has_started,
             )
             self.recorder.start_group(assignments)
             context.log_event("assignment", step=self.group.step, workers=record.world_size)
+        return None
 
     def _end_job(
         self,
@@ -511,6 +521,8 @@ class Leader:
             return group.list_restores(now, self._list_spares()), None
         if self._outcome or self.record.outcome or (self.set_commit.attempt and not adoption):
             return {}, None
+        if adoption and not is_last and (provisional := self._provisional.assignments):
+            return {k: p.assignment.rank for k, p in provisional.items()}, adoption.restores
         ranks = list_preloads() | (group.list_restores(now, []) if group else {})
         return ranks, adoption.restores if adoption and not is_last else None
 
@@ -542,5 +554,6 @@ class Leader:
             stored_ranks=adoption.stored_ranks if adoption else frozenset(),
             uncommitted_restores=uncommitted_restores,
             bounded_machines=self.formation.packing.bounded_machines,
+            provisional={} if group or is_last or self._outcome else self._provisional.assignments,
         )
         self._directives.send(now, inputs)

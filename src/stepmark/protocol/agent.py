@@ -97,6 +97,13 @@ class Assignment(Struct, frozen=True, array_like=True, gc=False):
         return self.start_step is not None and not self.saved_world_size
 
 
+class ProvisionalAssignment(Struct, frozen=True, array_like=True, gc=False):
+    """What an agent is assigned, and must restore, if the recovery's commit succeeds."""
+
+    assignment: Assignment
+    part_digest: bytes
+
+
 class Restore(Struct, frozen=True, array_like=True, gc=False):
     rank: int
     step: int
@@ -244,6 +251,8 @@ class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True, gc=False
     outlook: JobOutlook = JobOutlook()
     bounds_memory: bool = False
     """Keep one snapshot buffer in memory, because the machine takes another rank."""
+    provisional: ProvisionalAssignment | None = None
+    """The worker may restore its state, and must then wait for an equal assignment."""
 
     def restore_placements(self, previous: "AgentDirective") -> "AgentDirective":
         if not self.keeps_placements:
@@ -258,6 +267,10 @@ class AgentDirective(Struct, frozen=True, tag=True, omit_defaults=True, gc=False
     def read_generation(self) -> int:
         """A storage node that has promised the next generation refuses a read of this one."""
         return self.generation + self.is_last
+
+    @property
+    def worker_assignment(self) -> Assignment | None:
+        return self.provisional.assignment if self.provisional else self.assignment
 
     @property
     def has_group(self) -> bool:

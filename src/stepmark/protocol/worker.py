@@ -62,6 +62,8 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     resident_index: int | None = None
     """If set, no other buffer may be prefaulted: the machine may lack the memory."""
     job_id: int = 0
+    is_provisional: bool = False
+    """The restored part is not committed yet, so the job's code must not get the state."""
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):

@@ -112,6 +112,7 @@ class StepLoop(Generic[BatchT]):
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
         if self._is_restored:
             replay.record_restored_state(has_steps=not self._is_skipped)
+        session.wait_until(lambda directive: not directive.is_provisional)
         if self._is_skipped:
             return
         if self._is_restored and assignment.rank == 0:

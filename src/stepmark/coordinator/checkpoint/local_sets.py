@@ -114,6 +114,15 @@ class SetCommit(Committer):
         sets = list_local_sets(record, self._context.registry.agents.values())
         return [process_id for snapshots in sets for process_id in snapshots]
 
+    def list_sealed_reports(self) -> list[AgentReport]:
+        """Return the reports by rank, once each has its snapshot for the attempt. Else none."""
+        key = self.attempt and (self._generation, self.attempt.number)
+        has_seals = all(
+            upload and upload.seal and (upload.snapshot.generation, upload.snapshot.attempt) == key
+            for upload in (report.upload for report in self._reports)
+        )
+        return self._reports if has_seals else []
+
     def advance_commit(
         self, now: float, record: ControlRecord, storage: StorageMap, may_wait: bool
     ) -> None:
@@ -151,7 +160,7 @@ class SetCommit(Committer):
         }
         fractions = (_get_upload_fraction(r) for n, r in reports.items() if n not in stored_ranks)
         is_setup_running = not all(report.prestart.is_ready for report in reports.values())
-        # Without --prestart, a spare starts its set-up only after the commit.
+        # Without --prestart, a spare may start its set-up only after the commit.
         is_setup_running &= self._context.config.prestart or not self.adoption
         return self._timeout.describe_expiry(now, min(fractions, default=1.0), is_setup_running)
 

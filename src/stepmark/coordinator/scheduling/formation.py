@@ -83,7 +83,7 @@ class GroupFormation:
         self, now: float, record: ControlRecord, excluded: Collection[int]
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""
-        config, history = self._context.config, self._history
+        config = self._context.config
         attribution = self._recorder.create_attribution(record)
         if reason := attribution.describe_agent_failure():
             raise StepmarkError(reason)
@@ -113,7 +113,6 @@ class GroupFormation:
             self._loading_time = self._loading_time or now
             if now - self._loading_time < config.failure_timeout:
                 return {}
-        checkpoint = record.get_newest_checkpoint()
         placement = self._place_ranks(now, record, eligible_agents, excluded)
         if len(process_ids := placement.list_started_agents()) < record.world_size:
             self.message = "waiting for a node"
@@ -122,11 +121,53 @@ class GroupFormation:
         if machines := placement.list_unready_machines():
             self.message = f"waiting for {join_names(machines)} to free memory for another rank"
             return {}
+        evicted = self._history.take_evicted_agents()
+        return self._build_assignments(record, requirements, process_ids, evicted)
+
+    def predict_assignments(
+        self, now: float, record: ControlRecord, excluded: Collection[int]
+    ) -> dict[int, Assignment]:
+        """Like assign_ranks, but it changes nothing. Return none if that would wait or fail."""
+        attribution = self._recorder.create_attribution(record)
+        if attribution.describe_agent_failure() or attribution.get_retry_delay():
+            return {}
+        candidates = self._find_candidates(record, excluded)
+        usable = self.packing.omit_needless_agents(record, candidates.usable, excluded)
+        agents = [report for report in usable if report.environment is not None]
+        requirements = get_requirements(self._context, record)
+        if requirements != candidates.requirements or len(agents) < record.world_size:
+            return {}
+        placement = self._place_ranks(now, record, agents, excluded)
+        process_ids = placement.list_started_agents()
+        # A machine that bounds its memory releases buffers, which the commit may need.
+        if len(process_ids) < record.world_size or placement.bounded_machines:
+            return {}
+        evicted = self._history.evicted
+        return self._build_assignments(record, candidates.requirements, process_ids, evicted)
+
+    def repeat_assignments(
+        self, record: ControlRecord, process_ids: Collection[int]
+    ) -> dict[int, Assignment]:
+        """Like assign_ranks, for the agents that predict_assignments has chosen, in rank order."""
+        self.message, evicted = "", self._history.take_evicted_agents()
+        requirements = get_requirements(self._context, record)
+        return (
+            self._build_assignments(record, requirements, process_ids, evicted)
+            if requirements
+            else {}
+        )
+
+    def _build_assignments(
+        self,
+        record: ControlRecord,
+        requirements: LaunchRequirements,
+        process_ids: Collection[int],
+        evicted: Collection[int],
+    ) -> dict[int, Assignment]:
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
-        fingerprint = record.index.input_fingerprint
+        checkpoint, fingerprint = record.get_newest_checkpoint(), record.index.input_fingerprint
         if checkpoint is None and not fingerprint:
-            fingerprint = attribution.get_input_fingerprint()
-        evicted = history.take_evicted_agents()
+            fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
         parts = checkpoint.parts if checkpoint else ()
         saved_world_size = len(parts) if record.needs_resharding() else 0
         recovers = is_recovery(self._context, record)
