@@ -67,6 +67,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | File | Subject |
 |---|---|
 | [recovery.md](recovery.md) | Preloading and rank assignment |
+| [recovery-overlap.md](recovery-overlap.md) | The restore during a recovery's commit |
 | [verified-resume.md](verified-resume.md) | Fresh processes and verified resumes |
 | [interrupts.md](interrupts.md) | The interrupts and reused processes that they replaced |
 | [standby-or-fork.md](standby-or-fork.md) | A standby process against a fork from a template |

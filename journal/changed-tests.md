@@ -750,6 +750,13 @@ Tests that only lost an expected-failure mark, or follow a signature or a mock, 
 | The listed constant and the local of `test_known_issues` | They require the exact result. |
 | `tests/programs/comparison.py` | It reads the last declaration in the status, which now also has the failure before a refused launch. |
 
+### The restore during a recovery's commit
+
+| Test | Change |
+|---|---|
+| `test_paused_agent_blocks_the_commit_only_until_its_deadline` | The job resumes in generation 3 instead of 2, because the abort discards the provisional workers. The deadline and the step are unchanged, and it now checks every generation's start. |
+| `worker_model.py` | A provisional worker reports its start to the checker when its wait ends, which is when the job's code gets the state. |
+
 ### Known bugs
 
 `tests/known_bugs` runs each script in its own namespaces, and skips it where none can be created. A script with the tag `timing` may pass.

@@ -165,7 +165,7 @@ def test_paused_agent_blocks_the_commit_only_until_its_deadline():
     agent.call_periodically(FAILURE_TIMEOUT, transfer_one_byte)
     find_agent(cluster, 1).kill_worker()
     cluster.run_until(lambda: len(cluster.list_events("running")) == 2, 6 * FAILURE_TIMEOUT)
-    assert cluster.checker.start_steps[2] == COMMITTED_STEP
+    assert cluster.checker.start_steps == {1: 0, 3: COMMITTED_STEP}
 
 
 def start_slow_upload(cluster, agent, timeout_count):

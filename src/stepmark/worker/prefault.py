@@ -6,7 +6,8 @@ from stepmark.parts.shared_buffer import populate_pages
 from stepmark.state.snapshot.capture import group_regions
 from stepmark.state.snapshot.origins import Target
 
-_MINIMUM_BYTES = 1 << 20
+_MINIMUM_BYTES = 64 << 10
+"""The restore would fault in a smaller region page by page, after the wait for the other ranks."""
 
 
 def prefault_state(state: object) -> None:
