@@ -44,7 +44,8 @@ class ProvisionalGroup:
             self.assignments = {}
         elif not self.has_started and now >= self._retry_time:
             reports = self._set_commit.list_sealed_reports()
-            if reports and self._are_workers_ready():
+            # A launch with another worker count reshards the checkpoint after its commit.
+            if len(reports) == record.world_size and self._are_workers_ready():
                 self._retry_time = now + self._context.config.heartbeat_seconds
                 predicted = self._formation.predict_assignments(now, record, draining)
                 self.assignments = {
