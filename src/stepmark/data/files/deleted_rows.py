@@ -64,7 +64,7 @@ def has_delete_files(table: ShardFiles) -> bool:
         return int(match[1]) if match else -1
 
     files = table.match_files("metadata/*.metadata.json")
-    newest_version = max(map(get_version, files), default=0)
+    newest_version = max([0, *map(get_version, files)])
     return any(
         str(snapshot.get("summary", {}).get(name, 0)) != "0"
         for file in files
