@@ -170,6 +170,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [audit.md](audit.md) | Audits of the promises |
 | [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
+| [open-wrong-results.md](open-wrong-results.md) | Why each known wrong result stays open, with its expected failure |
 | [known-wrong-results.md](known-wrong-results.md) | The test of each wrong result of 0.2.0, and a trial of the migration |
 | [smaller-faults.md](smaller-faults.md) | The smaller faults of 0.2.0, and the test of each |
 | [upgraded-programs.md](upgraded-programs.md) | Resuming the programs that 0.2.0 interrupted; `--allow-change state` |

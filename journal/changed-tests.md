@@ -773,3 +773,13 @@ Another unit test failed once on Python 3.14 while `tests/known_bugs` ran beside
 |---|---|
 | `test_refused_upgrade_keeps_the_earlier_files` | Replaced by `test_refused_upgrade_leaves_the_earlier_files`, which requires the files in place instead of in `before-upgrade`. A new test requires that backup of `node` commands. |
 | The script `refused_upgrade_converts_run` | It holds, and is replaced by those tests. |
+
+## Wrong results and new refusals
+
+| Test | Change |
+|---|---|
+| `test_step_may_add_a_shard_to_older_files` | This expected failure now asserts a refusal by name, and its remedy. It is skipped without fanotify. |
+| `simulate_process_restart` | It also forgets which files the process has written, as a new process does. |
+| `test_row_that_an_inline_deletion_vector_deletes_is_not_read` | This expected failure now requires the refusal, for three forms of the log. |
+| `test_changed_function_at_a_positive_rate_is_refused` | The sequential cases resume one step later. At the earlier step both functions gave the same rate, which is now accepted. |
+| The cases `ticket` and `url` of `test_credential_that_state_dict_omits_is_named_and_not_stored` | They moved to a test that still requires a snapshot without the text, and the refusal at its use instead of at the resume. |

@@ -21,3 +21,9 @@ a namespace, counts as changed. The functions of `transformers` are partials of 
 **Cost.** A lambda that reads `args` needs the option at every change of the program, and so does any `LambdaLR` in a checkpoint of 0.5.0.
 
 **Test.** `test_extended_chained_schedule_is_refused`. `test_changed_schedule_replaces_a_positive_rate` has the refusal and its remedy.
+
+**Removing that cost.** The only saved value that depends on the function is the rate. So if the digest differs or is missing, a forked child calls
+the function for `last_epoch`, and the resume is refused only if that gives another rate than the scheduler's `_last_lr`. The child keeps a draw or
+a count from the job, and nothing is assigned, which was the fault of the earlier attempts. A function that reads a value which has changed since its
+last call still needs the option. `test_function_that_gives_the_saved_rate_needs_no_option` shows it, and `tests/fixtures/test_stored_frameworks.py`
+for a default Trainer of 0.5.0.

@@ -21,3 +21,10 @@ target's directory. Comparing every file was rejected, because the manual suppor
 **Tests.** `test_edit_of_another_programs_file_during_the_run_is_refused` and
 `test_program_outside_the_directory_of_the_target_may_be_rewritten`. **Cost.** A job that runs an older file, rewrites it and runs it again
 is refused.
+
+That refusal also ended the jobs that the manual of 0.5.0 supports. A file that the worker's own process has rewritten now counts as generated
+again, by [fanotify](rewritten_dataset_omits_new_shards.md). `test_older_program_that_the_worker_rewrites_may_run_again` shows it. The refusal
+remains if a child or another rank writes the file, or without fanotify. It also remains in a subdirectory, if the step that first runs the file rewrites it.
+
+**Why an edit before the first run stays open.** A child of the job may have generated the file, and the kernel tells only this process from all
+others. Comparing such a file would refuse each recovery of a job whose child generates it.

@@ -30,3 +30,7 @@ nothing.
 
 **Cost.** A slow function no longer overlaps the step by default. A job that holds a lock which another loader's read waits for now fails,
 where it went on without the dataset's lock.
+
+That error also ended a job whose read was merely slow. The wait now has no timeout while the reading thread runs, sleeps or does I/O, as
+`/proc` shows. Only a thread that has been in one futex wait for 60 s counts as a deadlock. That still includes a read which waits that long for a
+thread pool. `test_slow_read_of_a_shared_dataset_has_no_timeout` shows it.

@@ -25,7 +25,7 @@ whether it differs in the new process because it is random, and must be copied, 
 
 **Cost.** A DDP or FSDP2 model whose steps change a numeric attribute needs `replicated_keys` for a resize. Each new rank reads these values twice.
 
-**Not changed.** The gradients of a module in `reshard` start afresh, because its function may repartition the parameters. The old ranks alone
+**Not changed.** The gradients of a module in `reshard` [were left for later](resize_drops_gradients.md). The old ranks alone
 decide whether a global generator is shared: equal initial states do not show that the new ranks will draw equally many numbers. A function for
 the generator decides it.
 

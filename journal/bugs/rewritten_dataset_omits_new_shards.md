@@ -1,4 +1,4 @@
-Status: closed, with a limit: a shard that a step adds to older files looks like another program's, and is ignored.
+Status: closed, with a limit: a shard that the kernel does not attribute to the worker's own process counts as another program's.
 
 # A dataset that a step wrote again with more shards omitted the new ones
 
@@ -31,3 +31,17 @@ same files and times. An audit hook could see a write by Python, but not PyArrow
 
 The loop's boundaries are now those of each phase. So a wildcard over the files that the code between two phases has written is no longer
 refused (`test_phase_may_match_the_files_that_the_code_before_it_has_written`).
+
+**Second fix.** Only the writer tells the two cases apart, and the kernel knows it. `data/index/own_writes.py` puts a fanotify mark on the
+directories of each local wildcard. Since Linux 5.13, that needs no privilege and reports whether this process caused an event, in any library.
+A step's wildcard is refused if it omits an entry that this process has created or written. In the fault test, the process that adds the file dies
+before the next opening, so the recovery ignores it. An audit hook was rejected for its cost and for missing PyArrow's writes.
+
+**Tests.** `test_step_may_add_a_shard_to_older_files` now requires the refusal and its remedy. `test_step_ignores_a_shard_that_another_process_adds`
+has the other case. `test_shard_that_a_child_process_of_a_step_adds_is_read_or_refused` is expected to fail.
+
+**Cost.** One system call for each directory. A process that has written beside the shards lists them at each opening in a step.
+
+**Limit.** Without a privilege, the kernel names no other process, so a child looks like a stranger. An object store names no writer at all.
+A container may forbid the call, a network file system may not support it, only 128 processes of a user can have it, and the queue holds 16,384 events between two openings.
+Entries are compared by name, so another program's shard is refused if the worker has written that name in another watched directory.

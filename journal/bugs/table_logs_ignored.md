@@ -9,5 +9,16 @@
   table was tried. Applying the deletions would be a feature.
 - **Test.** `test_listed_files_of_a_table_with_deletion_vectors_are_refused` and `test_pattern_in_another_kind_of_table_is_refused` in
   `tests/unit/data/test_delta_lake.py`.
-- **Cost.** Two more listings for each directory of a wildcard, and one for each of a list, on one rank and once in each launch. **Left:** a
-  list of paths is trusted, so inline deletion vectors, Iceberg's delete files and Hudi's log files are not noticed.
+- **Cost.** Two more listings for each directory of a wildcard, and one for each of a list, on one rank and once in each launch.
+
+## A list of paths
+
+The first fix trusted a list, so inline deletion vectors, Iceberg's delete files and Hudi's log files were not noticed.
+`data/files/deleted_rows.py` now reads Delta Lake's newest checkpoint and later commits, Iceberg's newest metadata, and the directories of
+files with Hudi's names. Reading Delta Lake's whole log was rejected by reasoning, since a streaming table has many thousands of commits.
+
+Tables that `deltalake` and PyIceberg wrote, with a checkpoint and a copy-on-write deletion, are accepted. The refusals are tested only on
+logs that the tests write, in the other tests of that file. No real table with such deletions was tried.
+
+**Cost.** One rank reads those files once in each launch; not measured. A list names no version, so a deletion in a retained one is refused too.
+Iceberg's check relies on the snapshots' summaries, which a writer may omit.

@@ -147,6 +147,19 @@ def test_change_of_a_file_that_no_variable_names_is_refused(save_file):
         Run({"dataset": DirectoryRecords(save_file(EDITED_IDS).parent)}, 5, snapshot).read_until(6)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="torch_loader_accepts_changed_data"
+)
+def test_change_of_a_named_file_is_refused_after_a_cursor_without_its_digest(
+    save_file, monkeypatch
+):
+    with monkeypatch.context() as patch:  # As in release 0.5.0.
+        patch.setattr(record_variables, "_find_files", lambda _: {})
+        snapshot = take_snapshot_at({"dataset": FileRecords(save_file(IDS))}, 5)
+    with pytest.raises(MismatchError):
+        Run({"dataset": FileRecords(save_file(EDITED_IDS))}, 5, snapshot).read_until(6)
+
+
 def test_file_that_each_setup_writes_may_differ(tmp_path):
     def create_options(text):
         (tmp_path / "log").write_text(text)

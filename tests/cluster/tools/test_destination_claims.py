@@ -99,6 +99,23 @@ def test_paused_export_cannot_replace_a_file_of_its_successor(tmp_path, monkeypa
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"new"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/destination-claims.md")
+def test_request_in_flight_cannot_replace_a_file_of_its_successor(tmp_path, monkeypatch):
+    monkeypatch.setattr(claim.DestinationClaim, "_renew_periodically", lambda self: None)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.1)
+    directory = open_destination(str(tmp_path), False)
+
+    def deliver_late(name, data):
+        with start_export(directory, True) as successor:
+            successor.publish_file(name, b"new")
+        directory.write(name, data)
+
+    with pytest.raises(StepmarkError, match="taken over"), start_export(directory, False) as paused:
+        monkeypatch.setattr(paused.directory, "write", deliver_late)
+        paused.publish_file("file", b"old")
+    assert (tmp_path / "file").read_bytes() == b"new"
+
+
 @pytest.mark.parametrize("has_links", [False, True])
 def test_overwrite_leaves_a_complete_export_after_each_of_its_changes(
     finished_run_dir, tmp_path, monkeypatch, has_links

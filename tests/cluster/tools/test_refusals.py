@@ -227,6 +227,16 @@ def test_import_of_a_discarded_step_needs_from_step(directory):
     assert read_archive_record("archive").finished and not list(directory.glob("archive/rollback*"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="import_resumes_discarded_history")
+def test_archive_that_was_unreachable_at_a_rollback_shows_it(directory):
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
+    moved = (directory / "archive").rename(directory / "unreachable")
+    run_command("rollback", "--dir", "run", "--step", step)
+    moved.rename(directory / "archive")
+    assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
+
+
 def test_stop_during_an_import_succeeds(directory, cluster):
     options = {"workers": 1, "storage_nodes": 3, "upload_mb_per_second": 0.05}
     cluster.start(TARGET, 30, ".", **options, from_archive="archive")

@@ -15,6 +15,7 @@ import pytest
 
 from stepmark.data import JsonlDataset
 from stepmark.data.index import indexing, spare_copies, written_files
+from stepmark.data.index.own_writes import own_writes
 from stepmark.errors import DataError, UsageError
 from stepmark.quorum.file_lists import ListingTotals
 from tests.unit.data.support import (
@@ -318,7 +319,15 @@ def read_in_step(tmp_path, monkeypatch):
     return partial(write_and_read_shards, tmp_path, file_lists, [])
 
 
+@pytest.fixture
+def require_fanotify_group(read_in_step):
+    """A user has 128, and the workers of other tests may hold them all."""
+    if own_writes._descriptor < 0:
+        pytest.skip("no fanotify group is free")
+
+
 @needs_fanotify
+@pytest.mark.usefixtures("require_fanotify_group")
 def test_step_may_add_a_shard_to_older_files(tmp_path, read_in_step):
     """The wildcard is refused by name, and the list of paths that the error advises works."""
     (tmp_path / "1.jsonl").write_text("2\n")
@@ -330,6 +339,7 @@ def test_step_may_add_a_shard_to_older_files(tmp_path, read_in_step):
 
 
 @needs_fanotify
+@pytest.mark.usefixtures("require_fanotify_group")
 @pytest.mark.parametrize("method", ["native", "rename", "link"])
 def test_shard_that_a_step_adds_in_another_way_is_refused(tmp_path, read_in_step, method):
     path, other = tmp_path / "1.jsonl", tmp_path / "other"

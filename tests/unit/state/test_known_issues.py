@@ -260,3 +260,54 @@ def test_secret_that_state_dict_returns_is_not_stored():
             pass
 
     assert b"a returned secret" not in bytes(take_snapshot({"client": Client()}))
+
+
+@known_issue
+def test_secret_in_the_attribute_of_a_module_is_not_stored():
+    torch = pytest.importorskip("torch")
+
+    def run_job(worker):
+        for _ in worker.steps(state := {"model": torch.nn.Identity()}):
+            state["model"].ticket = "a refreshed secret"
+
+    (worker := LocalWorker(1, kill_steps=[-1])).run_job(run_job)
+    assert b"a refreshed secret" not in bytes(worker.snapshot)
+
+
+@known_issue
+def test_stored_job_keeps_or_names_an_environment_variable_with_a_computed_name(monkeypatch):
+    def run_job(worker):
+        os.environ["columns".upper()] = "1"
+        for _ in worker.steps({}, rules_version=4):
+            os.environ["columns".upper()] = str(shutil.get_terminal_size().columns + 1)
+        return shutil.get_terminal_size().columns
+
+    monkeypatch.setenv("columns".upper(), "1")
+    check_exact_or_refused(run_job)
+
+
+@known_issue
+def test_repeated_step_adds_once_to_a_mapped_file_whose_writes_are_listed(tmp_path):
+    def run_job(worker):
+        counts = np.memmap(tmp_path / "counts", np.int64, "r+")
+        for _ in worker.steps({}, process_local=["counts<writes>"]):
+            counts += 1
+        return int(counts[0])
+
+    (tmp_path / "counts").write_bytes(bytes(8))
+    (first := LocalWorker(3, kill_steps=[-1])).run_job(run_job)
+    for _ in range(2):
+        (second := LocalWorker(4)).snapshot = first.snapshot
+        assert second.run_job(run_job) == 4
+
+
+@known_issue
+def test_list_of_a_listed_constant_keeps_its_identity_after_a_write():
+    def run_job(worker):
+        routes, state = [[0], [1]], {}
+        for step in worker.steps(state, process_local=["routes"]):
+            state.setdefault("best", routes[1]).append(step)
+            state["is_same"] = state["best"] is routes[1]
+        return state["is_same"]
+
+    check_exact_or_refused(run_job)

@@ -72,6 +72,15 @@ def test_stored_job_keeps_its_dynamic_kernels(monkeypatch):
     assert list_compiled_sizes([3, 5, 7]) == [3, None]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="compiled_kernels_depend_on_earlier_shapes"
+)
+def test_resume_of_a_stored_job_runs_the_same_kernel_for_a_shape(monkeypatch):
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "2")
+    require_static_shapes([])
+    assert list_compiled_sizes([3, 5])[-1] == list_compiled_sizes([5])[-1]
+
+
 @pytest.mark.parametrize(("sizes", "is_dynamic"), [([3], True), (range(2, 12), False)])
 def test_shapes_are_checked_if_a_step_first_imports_pytorch(sizes, is_dynamic):
     script = f"""

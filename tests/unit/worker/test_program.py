@@ -308,9 +308,14 @@ if IS_FIRST_RUN:
 def test_older_program_that_the_worker_rewrites_may_run_again(tmp_path):
     edit = "Path('job/script.py').write_text(str(time.time()))"
     body = f"import subprocess, time\nrestore()\n{RUN_SCRIPT}\n{edit}\n{RUN_SCRIPT}"
+    body += "\nfrom stepmark.data.index.own_writes import own_writes"
+    body += "\nif own_writes._descriptor < 0: print('no group')"
     project = Project(tmp_path, body)
     project.write("job/script.py", "1")
-    assert project.run() == project.run() == UNCHANGED
+    results = [project.run(), project.run()]
+    if "no group" in "".join(results):
+        pytest.skip("the workers of other tests hold all of the user's fanotify groups")
+    assert results == [UNCHANGED] * 2
 
 
 def test_program_outside_the_directory_of_the_target_may_be_rewritten(tmp_path):
