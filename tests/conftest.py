@@ -25,6 +25,7 @@ RUN_ORDER = (
     "simulation",
 )
 """Directories and fixtures with long tests or groups. Short tests last let workers end together."""
+MAX_UNFROZEN_OBJECTS = 10_000
 
 
 def pytest_addoption(parser):
@@ -41,6 +42,8 @@ def pytest_sessionstart():
     gc.set_threshold(50_000)  # The default of 700 allocations slows imports and the simulation.
     # On a loaded machine, OpenMP's spinning threads make a small scikit-learn fit take minutes.
     os.environ["OMP_WAIT_POLICY"] = "PASSIVE"
+    # By default, each import of NumPy or SciPy lets one thread for each core spin for 0.1 s.
+    os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
     # A shell starts a background job with SIGINT ignored, which the Ctrl-C tests' processes
     # would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -69,6 +72,16 @@ def pytest_collection_modifyitems(config, items):
 def pytest_collection_finish():
     """Later collections need not visit imported modules, such as PyTorch."""
     gc.freeze()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol():
+    """Leave the next test no finalizers to run, and few objects for Worker.steps to scan."""
+    result = yield
+    gc.collect()
+    if len(gc.get_objects()) > MAX_UNFROZEN_OBJECTS:  # Such as a library that a test has imported.
+        gc.freeze()
+    return result
 
 
 @pytest.fixture

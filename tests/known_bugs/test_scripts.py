@@ -9,6 +9,8 @@ scripts.txt lists the longest scripts first. A name may be followed by tags:
 - `timing`: a race or the machine's load decides whether the bug shows, so the script may pass.
 - `expensive`: it mounts or freezes loop devices, needs gigabytes or takes over 200 s. It runs only with `--expensive`.
 
+A script without `timing` fails its test if the promise holds in three runs in a row: the bug is then fixed.
+
 The scripts use fixed ports, so each gets its own network, mount and PID namespaces, and is skipped without them.
 
 pytest collects this directory only if it is named: `scripts/test tests/known_bugs`.
@@ -25,6 +27,7 @@ import pytest
 DIRECTORY = Path(__file__).parent
 TIMEOUT_SECONDS = 280
 EXPENSIVE_TIMEOUT_SECONDS = 900
+STRICT_RUN_COUNT = 3
 UNSHARE_COMMAND = [
     *["unshare", "--net", "--mount-proc", "--pid", "--fork", "--kill-child"],
     *([] if os.geteuid() == 0 else ["--map-root-user"]),
@@ -43,7 +46,7 @@ def list_parameters():
         name, *tags = line.split()
         assert set(tags) <= {"timing", "expensive"}, line
         marks = [pytest.mark.xfail(strict="timing" not in tags, raises=BugShownError, reason="a known issue")]
-        parameters.append(pytest.param(name, "expensive" in tags, id=name, marks=marks))
+        parameters.append(pytest.param(name, tags, id=name, marks=marks))
     return parameters
 
 
@@ -72,15 +75,16 @@ def run_script(path, timeout_seconds):
 
 @pytest.mark.timeout(0)  # run_script has its own.
 @pytest.mark.usefixtures("require_namespaces")
-@pytest.mark.parametrize(("name", "is_expensive"), list_parameters())
-def test_promise_holds(name, is_expensive, pytestconfig):
+@pytest.mark.parametrize(("name", "tags"), list_parameters())
+def test_promise_holds(name, tags, pytestconfig):
     path = DIRECTORY / f"{name}.py"
     assert path.exists()
-    if is_expensive and not pytestconfig.getoption("expensive"):
+    if "expensive" in tags and not pytestconfig.getoption("expensive"):
         pytest.skip("runs only with --expensive")
-    exit_code, output = run_script(path, EXPENSIVE_TIMEOUT_SECONDS if is_expensive else TIMEOUT_SECONDS)
-    print(output)
-    if exit_code not in (0, 1) or f'Traceback (most recent call last):\n  File "{path}"' in output:
-        pytest.skip(f"inconclusive, with exit code {exit_code}: {output[-300:]}")
-    if exit_code:
-        raise BugShownError(output[-2000:])
+    for _ in range(1 if "timing" in tags else STRICT_RUN_COUNT):
+        exit_code, output = run_script(path, EXPENSIVE_TIMEOUT_SECONDS if "expensive" in tags else TIMEOUT_SECONDS)
+        print(output)
+        if exit_code not in (0, 1) or f'Traceback (most recent call last):\n  File "{path}"' in output:
+            pytest.skip(f"inconclusive, with exit code {exit_code}: {output[-300:]}")
+        if exit_code:
+            raise BugShownError(output[-2000:])

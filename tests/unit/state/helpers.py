@@ -4,7 +4,6 @@ import os
 import random
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -46,9 +45,16 @@ def create_loop_state(
 
 
 def is_job_module(name):
-    """The running test's file is the job's code, with the files whose names end in `_job.py`."""
+    """The job's code is the running test's file, with the `_job.py` files that it may use.
+
+    Which other jobs are imported depends on the collected tests, and each snapshot would read them.
+    """
+    if not name.startswith("tests."):
+        return False
     test_file = os.environ["PYTEST_CURRENT_TEST"].partition(".py")[0]
-    return name.startswith("tests.") and name.endswith((Path(test_file).name, "_job"))
+    if name.startswith("tests.fixtures.") and name.endswith("_job"):
+        return not test_file.startswith(("tests/unit/", "tests/cluster/"))
+    return name.endswith((test_file.rpartition("/")[2], run_step_function.__module__))
 
 
 def write_snapshot(loop_state, cursor=None):
