@@ -203,7 +203,10 @@ def test_verify_finds_redundancy_that_was_encoded_from_other_data(storage, node_
 
 @pytest.mark.parametrize("fault", ["dead", "silent"])
 @pytest.mark.parametrize(("node_count", "data_count"), [(5, 3), (4, 2)])
-def test_fragment_is_redirected_or_the_code_is_narrowed(storage, fault, node_count, data_count):
+def test_fragment_is_redirected_or_the_code_is_narrowed(
+    memory_storage, fault, node_count, data_count
+):
+    storage = memory_storage
     with closing(create_listener("127.0.0.1", 0)) as listener:
         faulty = Holder(99, "faulty", listener.getsockname())
         if fault == "dead":

@@ -93,12 +93,13 @@ def test_credits_pause_and_resume_a_stream_in_other_transports(tmp_path, has_tls
         assert upload.transfer.gated_bytes > 0
 
 
-def test_pause_beyond_the_failure_timeout_is_no_slow_disk(upload):
-    upload.start([0], failure_timeout=3.0)
-    time.sleep(3.5)
-    assert upload.transfer.total_bytes == 0
-    upload.gate.open()
-    upload.check_result()
+def test_pause_beyond_the_failure_timeout_is_no_slow_disk(memory_path):
+    with closing(GatedUpload(memory_path)) as upload:
+        upload.start([0], failure_timeout=3.0)
+        time.sleep(3.5)
+        assert upload.transfer.total_bytes == 0
+        upload.gate.open()
+        upload.check_result()
 
 
 def test_gates_of_ranks_that_hang_open_by_themselves(upload):

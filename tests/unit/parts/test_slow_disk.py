@@ -17,8 +17,8 @@ FRAGMENT_BYTES = 100_000_000
 
 
 @pytest.fixture
-def storage(tmp_path):
-    with closing(FragmentCluster(tmp_path, 4)) as cluster:
+def storage(memory_path):
+    with closing(FragmentCluster(memory_path, 4)) as cluster:
         yield cluster
 
 
