@@ -91,24 +91,16 @@ def create_cycle(logs: Sequence[StepLog]) -> Cycle | None:
     )
 
 
-def _trim_values(values: Sequence[float]) -> list[float]:
-    """A median would ignore the expensive half of the uploads, and a mean no straggler."""
-    count = max(1, int(TRIMMED_SHARE * len(values)))
-    return sorted(values)[count:-count]
+def _estimate_mean(values: Sequence[float]) -> tuple[float, float]:
+    """Return the trimmed mean of three or more values, and its variance by Yuen's formula.
 
-
-def _estimate_lead_delay(values: Sequence[float], common_seconds: float) -> float:
-    """Return the trimmed mean, shrunk towards 0 by its noise (Yuen's standard error).
-
-    The true value is expected to be as large as common_seconds, unless the samples prove it larger.
+    A median would ignore the expensive half of the uploads, and a mean no straggler.
     """
-    kept = _trim_values(values)
-    if len(kept) < 2:
-        return 0.0
-    mean, clipped = statistics.fmean(kept), [min(max(v, kept[0]), kept[-1]) for v in values]
-    noise = statistics.pvariance(clipped) * len(values) / (len(kept) * (len(kept) - 1))
-    signal = max(common_seconds**2, mean**2 - SIGNIFICANT_ERROR_COUNT**2 * noise)
-    return mean * signal / (signal + noise) if signal else 0.0
+    count = max(1, int(TRIMMED_SHARE * len(values)))
+    kept = sorted(values)[count:-count]
+    clipped = [min(max(value, kept[0]), kept[-1]) for value in values]
+    variance = statistics.pvariance(clipped) * len(values) / len(kept) / max(1, len(kept) - 1)
+    return statistics.fmean(kept), variance
 
 
 class UploadSamples:
@@ -124,12 +116,16 @@ class UploadSamples:
 
         A mode that seems too cheap is chosen and measured again, unlike one that seems too dear.
         """
-        common = [delay.common_seconds for delay in self.delays]
-        if len(common) <= 2:
-            return max(0.0, min([*common, prior_seconds][:2]))
-        seconds = statistics.fmean(_trim_values(common))
-        seconds += _estimate_lead_delay([delay.lead_seconds for delay in self.delays], seconds)
-        return max(0.0, seconds)
+        if len(self.delays) <= 2:
+            return max(0.0, min([*(d.common_seconds for d in self.delays), prior_seconds][:2]))
+        (common, common_variance), (lead, lead_variance) = map(
+            _estimate_mean, zip(*self.delays, strict=True)
+        )
+        # The lead's delay is expected to be as large as the common one, unless it is proven larger.
+        signal = max(common**2, lead**2 - SIGNIFICANT_ERROR_COUNT**2 * lead_variance)
+        weight = signal / (signal + lead_variance) if signal and len(self.delays) > 3 else 0.0
+        # An estimate below its own error would shorten the interval for no reason.
+        return max(common + weight * lead, math.sqrt(common_variance + weight * lead_variance))
 
     def estimate_costs(self, prior: UploadCosts) -> UploadCosts:
         latencies = map(statistics.median, zip(*self.latencies or [prior[1:]], strict=True))
