@@ -83,6 +83,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job; store outages; the observed failure rate |
 | [roles-by-speed.md](roles-by-speed.md) | Moving slow ranks, and storing on spares |
 | [move-gains.md](move-gains.md) | Which moves repay their cost |
+| [step-tail.md](step-tail.md) | The last rank of a step: steal time, batches of moves, and a hand-over without a restart |
 | [stored-timeline.md](stored-timeline.md) | Failures and their cost after the loss of the leader |
 
 ## State

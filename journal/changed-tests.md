@@ -783,3 +783,16 @@ Another unit test failed once on Python 3.14 while `tests/known_bugs` ran beside
 | `test_row_that_an_inline_deletion_vector_deletes_is_not_read` | This expected failure now requires the refusal, for three forms of the log. |
 | `test_changed_function_at_a_positive_rate_is_refused` | The sequential cases resume one step later. At the earlier step both functions gave the same rate, which is now accepted. |
 | The cases `ticket` and `url` of `test_credential_that_state_dict_omits_is_named_and_not_stored` | They moved to a test that still requires a snapshot without the text, and the refusal at its use instead of at the resume. |
+
+## The steps' tail
+
+These follow the simpler planner of [step-tail.md](step-tail.md), and have had no second reader.
+
+| Test in `test_move_gains.py` | Change |
+|---|---|
+| `test_expected_maximum_matches_sampling` | Deleted with its module |
+| `test_estimated_gain_matches_later_steps` | No gain is estimated among ordinary machines. `test_estimated_gain_is_a_lower_bound_of_later_steps` checks the estimate for a slow one. |
+| `test_short_job_gains_more_than_its_moves_cost` | Reversed on purpose: a job of 420 steps among ordinary machines must not move |
+| `test_rank_leaves_a_slow_machine_at_the_first_measurement` | Weaker on purpose for a machine that is 1.5 times slower: it may keep its rank for 200 steps, not 10. Unchanged for one that is twice as slow. |
+| The tests of noise and of a held commit's cost | They run 4,000 steps instead of 420, because the shorter job would no longer move in any case |
+| `test_long_job_does_not_keep_returning_to_slow_machines` | Stricter: one batch instead of up to three |

@@ -1,5 +1,7 @@
 # Moves that repay their cost
 
+[step-tail.md](step-tail.md) replaced the estimate of the gain and the threshold of a retry that are described here.
+
 ## Problem
 
 With 512 ranks on 534 machines, two batches of moves cost at least 10 s each. Steps took 2.41 s before them, and 2.40

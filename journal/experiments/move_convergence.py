@@ -1,6 +1,7 @@
 """Simulates the moves of the main job: the agents' windows and the planner, with drawn step times.
 
 Usage: python journal/experiments/move_convergence.py RANKS SPARES STEP_NOISE
+It needs the planner of release 0.5.0 on PYTHONPATH. step_tail/replay_batches.py runs any version's.
 """
 
 import random

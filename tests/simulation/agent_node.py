@@ -114,6 +114,7 @@ class AgentNode(Node):
         self.machine.standby_is_ready |= progress.activity == "stepping" and progress.step % 4 == 3
         self._prestart_standby()
         self.files.update_machine(self)
+        self.machine.steal_fraction = self.host.steal_fraction
         self._execute_actions(self.machine.handle_tick(self.read_clock(), progress))
         if self.worker.waiting_for >= 0:  # A partition may have ended, or a peer died.
             self.worker.call_later(0.0, self.worker.wake)

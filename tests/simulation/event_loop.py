@@ -63,6 +63,7 @@ class Host:
     buffer_index: Any = None
     """With the buffers, it outlives an agent, but not a power loss."""
     slowness: float = 1.0
+    steal_fraction: float = 0.0
     has_target: bool = True
     notice: Any = None
     """The request of a launcher that got SIGTERM."""

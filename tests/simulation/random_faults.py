@@ -1,5 +1,6 @@
 """Draws a cluster and a fault schedule from a seed, and runs the job through it."""
 
+import itertools
 import random
 from collections.abc import Callable
 from dataclasses import replace
@@ -198,6 +199,12 @@ def create_faulty_cluster(seed: int) -> Cluster:
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
+    if seed in MOVING_SEEDS[::2]:
+        steal_rng = random.Random(seed)  # The other draws of the seed stay the same.
+        for host, delay in itertools.product(cluster.list_hosts("agent"), range(0, 60, 2)):
+            cluster.loop.schedule(
+                delay, None, setattr, host, "steal_fraction", steal_rng.random() / 3
+            )
     if seed in PACKING_SEEDS or seed in ADOPTION_SEEDS[::4]:
         add_random_packing(cluster, rng)
     faults = RandomFaults(cluster, rng)

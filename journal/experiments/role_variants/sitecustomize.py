@@ -14,9 +14,9 @@ def patch_coordinator():
 
     plan_moves, plan_spare_storage = moves.plan_moves, storage_view.plan_spare_storage
 
-    def plan_late_moves(speeds, measured, spares, step):
+    def plan_late_moves(speeds, measured, spares, step, *rest):
         is_allowed = step >= int(os.environ["FIRST_MOVE_STEP"])
-        return plan_moves(speeds, measured, spares, step) if is_allowed else ([], 0.0)
+        return plan_moves(speeds, measured, spares, step, *rest) if is_allowed else ([], 0.0)
 
     def plan_alternately(context, *arguments):
         plan = (

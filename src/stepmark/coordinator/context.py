@@ -10,6 +10,7 @@ from stepmark.coordinator.checkpoint.measurements import CommitMeasurements
 from stepmark.coordinator.events import EventLog, LogEvent, WallClock
 from stepmark.coordinator.launch_state import LaunchState
 from stepmark.coordinator.registry import Registry
+from stepmark.coordinator.scheduling.steal_times import StealTimes
 from stepmark.protocol.actions import Send
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo
@@ -18,7 +19,17 @@ CoordinatorAction = Send | LogEvent
 
 
 class CoordinatorContext:
-    __slots__ = "actions", "clock", "events", "info", "launch", "leases", "measurements", "registry"
+    __slots__ = (
+        "actions",
+        "clock",
+        "events",
+        "info",
+        "launch",
+        "leases",
+        "measurements",
+        "registry",
+        "steal_times",
+    )
 
     def __init__(self, info: NodeInfo, config: JobConfig, registry: Registry) -> None:
         self.info: Final = info
@@ -28,6 +39,7 @@ class CoordinatorContext:
         self.events: Final = EventLog()
         self.leases: Final = CheckpointLeases()
         self.measurements: Final = CommitMeasurements()
+        self.steal_times: Final = StealTimes(registry)
         self.actions: Final[list[CoordinatorAction]] = []
 
     @property

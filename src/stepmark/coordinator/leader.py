@@ -167,6 +167,7 @@ class Leader:
         return any(each.handle_reply(reply) for each in confirmations if each)
 
     def advance_generation(self, now: float, job_conflict: str) -> LeaderDecision:
+        self._context.steal_times.expire_estimates(now)
         self._observe_commit(now)
         self._observe_storage(now)
         if self.group is None:
@@ -536,6 +537,7 @@ class Leader:
         adoption = None if is_last or self._outcome else self.set_commit.adoption
         rewrites = {process_id: task.rewrite for process_id, task in tasks.items()}
         restores, uncommitted_restores = self._list_restores(now, is_last)
+        self._context.steal_times.set_frozen(bool(restores or self._drain_preloads.ranks))
         inputs = DirectiveInputs(
             self.record,
             self.storage,

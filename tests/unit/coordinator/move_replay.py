@@ -46,6 +46,7 @@ def create_report(machine, step_times=None):
     return SimpleNamespace(
         info=info,
         step_times=step_times,
+        steal_fraction=0.0,
         worker_is_ready=True,
         job_id=0,
         environment={},

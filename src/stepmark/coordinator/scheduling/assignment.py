@@ -4,6 +4,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from enum import IntEnum, auto
 from functools import cache
 
 from msgspec.structs import replace
@@ -24,6 +25,16 @@ Link = frozenset[Endpoint]
 MAX_EXCLUSION_SETS = 256
 MAX_UNRESOLVED_RANKS = 8
 """Both limit the time that the leader spends on links that no assignment can avoid."""
+
+
+class _Delay(IntEnum):
+    """How an agent would delay the job. The lowest gets a rank first."""
+
+    NONE = auto()
+    RESTARTING_RANK = auto()
+    SLOW_SPARE = auto()
+    AVOIDED = auto()
+    LEADER = auto()
 
 
 @dataclass(frozen=True)
@@ -50,6 +61,7 @@ def assign_ranks(
     busy_machines: Sequence[str] = (),
     get_slowness: Callable[[str], float] = lambda _machine: 1.0,
     health: MachineHealth | None = None,
+    get_steal_slowness: Callable[[AgentReport], float] = lambda _report: 1.0,
 ) -> list[int]:
     """Return the process id for each rank. Needs at least world_size agents.
 
@@ -57,6 +69,7 @@ def assign_ranks(
     agent is on one of busy_machines. Of those, the first is avoided most. A vacant rank goes to
     the spare whose machine has failed least, then to one whose set-up has ended, and then to the
     fastest. The last choices are a quarantined machine, a faulty disk and then an extra agent.
+    get_steal_slowness varies within seconds, so it never takes a part from an agent that holds it.
     """
     health = health or MachineHealth()
 
@@ -64,26 +77,44 @@ def assign_ranks(
     def list_ranks_by_digest() -> dict[bytes, int]:
         return {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
 
+    def find_held_rank(report: AgentReport) -> int | None:
+        held = (list_ranks_by_digest().get(digest) for digest in report.part_digests)
+        return next((rank for rank in held if rank is not None), None)
+
+    def estimate_slowness(report: AgentReport) -> float:
+        slowness = get_slowness(report.info.machine)
+        if report.last_rank is None and find_held_rank(report) is None:
+            return max(slowness, get_steal_slowness(report))
+        return slowness
+
+    has_slow_spare = any(r.last_rank is None and estimate_slowness(r) > 1 for r in agents)
+
     def get_order(report: AgentReport) -> tuple[tuple[int, ...], bool, float]:
-        """A machine that has failed keeps its rank, but takes none for a quicker start."""
-        info = report.info
+        """A failed or slow machine keeps its rank, but takes none for a quicker start."""
+        info, slowness = report.info, estimate_slowness(report)
         machine, is_evicted = info.machine, info.process_id in evicted
         has_rank = report.last_rank is not None and not is_evicted
         failure_count = 0 if has_rank else health.failure_counts[machine]
+        is_ready = report.worker_is_ready or _restarts_before_download(report, checkpoint)
         if machine in busy_machines:
-            delay_penalty = 2 if machine == busy_machines[0] else 1
+            delay = _Delay.LEADER if machine == busy_machines[0] else _Delay.AVOIDED
+        elif has_rank:
+            delay = _Delay.NONE if is_ready else _Delay.RESTARTING_RANK
+        elif is_evicted or failure_count > 0 or not is_ready:
+            delay = _Delay.AVOIDED
+        elif slowness > 1 or (has_slow_spare and has_unfinished_setup(report)):
+            delay = _Delay.SLOW_SPARE
         else:
-            is_ready = report.worker_is_ready or _restarts_before_download(report, checkpoint)
-            delay_penalty = is_evicted or failure_count > 0 or not is_ready
+            delay = _Delay.NONE
         penalty = (
             is_extra_agent(info.name),
             machine in health.faulty_disks and not has_rank,
             machine in health.quarantined,
-            delay_penalty,
+            delay,
             failure_count,
             is_evicted and failure_count > 0,
         )
-        return penalty, has_unfinished_setup(report), get_slowness(machine)
+        return penalty, has_unfinished_setup(report), slowness
 
     classes = defaultdict(list)
     for report in agents:
@@ -92,7 +123,7 @@ def assign_ranks(
     for key in sorted(classes):
         groups[key[0]] += sorted(classes[key], key=lambda r: get_natural_order(r.info.name))
     ordered = itertools.chain(*groups.values())
-    fastest = next((get_slowness(r.info.machine) for r in ordered if r.last_rank is None), 1.0)
+    fastest = next((estimate_slowness(r) for r in ordered if r.last_rank is None), 1.0)
     chosen: dict[int, int] = {}
     spares: list[int] = []
     for group in groups.values():
@@ -100,8 +131,7 @@ def assign_ranks(
         for report in sorted(group, key=lambda report: report.last_rank is None):
             rank = report.last_rank
             if rank is None and get_slowness(report.info.machine) <= fastest:
-                held = (list_ranks_by_digest().get(digest) for digest in report.part_digests)
-                rank = next((rank for rank in held if rank is not None), None)
+                rank = find_held_rank(report)
             if rank is None or rank in chosen or rank >= world_size:
                 unclaimed.append(report.info.process_id)
             else:

@@ -294,6 +294,7 @@ class GroupFormation:
             list_busy_machines(self._context, record),
             cache(partial(get_slowness, record)),
             health,
+            self._context.steal_times.estimate_slowness,
         )
 
     def _describe_missing_agents(

@@ -1,4 +1,8 @@
-"""Decides when slow ranks move to spares. See journal/roles-by-speed.md.
+"""Decides when slow ranks move to spares. See journal/step-tail.md.
+
+A restart pays only if slowness lasts. So ranks move once a machine is clearly slow: in three
+quarters of its steps, it is slower than any remaining one in three quarters of its own. A long job
+also has one batch among ordinary machines, whose lasting differences no estimate can foresee.
 
 A batch of moves is committed with a held checkpoint, so any leader of the next generation
 carries it out and measures its result.
@@ -22,13 +26,17 @@ from stepmark.coordinator.scheduling.speeds import (
 )
 from stepmark.coordinator.scheduling.spreading import Spreading
 from stepmark.coordinator.scheduling.trial import TrialPhase
+from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.packing import is_extra_agent
-from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.speeds import Move, Speeds
 
-INITIAL_BATCHES = 2
-"""One measures the spares, and one corrects for those that proved slow."""
+URGENT_GAIN = 0.25
+URGENT_BATCHES = 2
+"""This many do not wait until the slowness has cost two restarts, if they promise URGENT_GAIN."""
+FIRST_BATCH_SAMPLES = 30
+FIRST_BATCH_GAIN = 0.01
+"""Assumed of a batch among ordinary machines. In replays of a night, it gained 0 to 4%."""
 AMORTIZATION_FACTOR = 2
 CHECK_SECONDS_PER_RANK = 1e-3
 """Limits the measurements to about 1% of the leader's time."""
@@ -70,7 +78,7 @@ class Moves:
             return
         if group.is_running and group.extra_agent_names:
             # No rank moves by speed meanwhile, because a second rank would mark a machine as slow.
-            keys = [info.process_id for info in self._list_spares(now, record, group, draining)]
+            keys = [r.info.process_id for r in self._list_spares(now, record, group, draining)]
             self._spreading.observe_spares(now, len(group.extra_agent_names), keys)
             return
         if self.batch or not group.is_running or now - self._check_time < sample_seconds:
@@ -83,8 +91,12 @@ class Moves:
             self.speeds = evaluate_moves(speeds, measured, group.step)
         busy_machines = list_busy_machines(self._context, record)
         spares = self._list_spares(now, record, group, draining)
-        targets = [info for info in spares if info.machine not in busy_machines]
-        batch, gain = plan_moves(self.speeds, measured, targets, group.step)
+        targets = [
+            (report.info, self._context.steal_times.estimate_slowness(report))
+            for report in spares
+            if report.info.machine not in busy_machines
+        ]
+        batch, gain = plan_moves(self.speeds, measured, targets, group.step, measured.peak_work)
         self._lost_seconds = self._lost_seconds + gain * sample_seconds if batch else 0.0
         if (
             group.trial.phase is not TrialPhase.WAITING
@@ -94,10 +106,18 @@ class Moves:
         required = AMORTIZATION_FACTOR * self._estimate_cost(record, measured.step_seconds)
         # A job of unknown length is expected to run as long again.
         remaining_steps = group.step if group.step_count is None else group.step_count - group.step
-        saved_seconds = gain * discount_seconds(measured.step_seconds * remaining_steps)
-        is_persistent = self.speeds.batch_count < INITIAL_BATCHES or self._lost_seconds >= required
-        if is_persistent and saved_seconds >= required:
+        minimum_gain = required / max(
+            1e-6, discount_seconds(measured.step_seconds * remaining_steps)
+        )
+        is_urgent = gain >= URGENT_GAIN and self.speeds.batch_count < URGENT_BATCHES
+        if (is_urgent or self._lost_seconds >= required) and gain >= minimum_gain:
             self.batch = batch
+        elif (
+            not self.speeds.batch_count
+            and measured.sample_count >= FIRST_BATCH_SAMPLES
+            and minimum_gain <= FIRST_BATCH_GAIN
+        ):
+            self.batch, _ = plan_moves(self.speeds, measured, targets, group.step, measured.work)
 
     def get_speeds(self, group: RankGroup) -> Speeds:
         """Return what to commit with the manifest of the group's current attempt."""
@@ -128,11 +148,11 @@ class Moves:
 
     def _list_spares(
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
-    ) -> list[NodeInfo]:
+    ) -> list[AgentReport]:
         excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
         failure_counts = count_failures(record.diagnostics.failure_log.entries)
         return [
-            report.info
+            report
             for process_id, report in self._context.registry.agents.items()
             if process_id not in excluded
             and report.info.machine not in excluded

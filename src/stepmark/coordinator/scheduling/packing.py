@@ -23,7 +23,7 @@ from stepmark.coordinator.scheduling.rank_fitting import (
     Slot,
     create_slot,
 )
-from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
+from stepmark.coordinator.scheduling.spares import estimate_agent_slowness, list_busy_machines
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.packing import format_extra_agent_name, is_extra_agent
 from stepmark.protocol.text import format_count
@@ -135,12 +135,13 @@ class Packing:
         )
         names = {info.name for info in (*self._list_restarting_agents(), *self._list_live_agents())}
         busy_machines = list_busy_machines(self._context, record)
+        reports = {report.info.machine: report for report in usable}
         candidates = sorted(
             (
                 name not in self._requests,
                 index,
                 machine in busy_machines,
-                get_slowness(record, machine),
+                estimate_agent_slowness(self._context, record, reports[machine]),
                 Slot(name, machine),
             )
             for machine, limit in limits.items()

@@ -9,6 +9,7 @@ from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.scheduling.assignment import has_unfinished_setup
 from stepmark.coordinator.scheduling.speeds import estimate_slowness
+from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.packing import is_extra_agent
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.tolerance import get_default_data_count
@@ -41,6 +42,14 @@ def get_slowness(record: ControlRecord, machine: str) -> float:
     return estimate_slowness(record.diagnostics.speeds, machine, step)
 
 
+def estimate_agent_slowness(
+    context: CoordinatorContext, record: ControlRecord, report: AgentReport
+) -> float:
+    """Return the higher of what a rank has shown on its machine and what the steal time shows."""
+    measured = get_slowness(record, report.info.machine)
+    return max(measured, context.steal_times.estimate_slowness(report))
+
+
 def list_spares(
     context: CoordinatorContext, record: ControlRecord, process_ids: Iterable[int]
 ) -> list[int]:
@@ -52,7 +61,7 @@ def list_spares(
             report.info.machine in faulty,
             report.info.machine in busy,
             has_unfinished_setup(report),
-            get_slowness(record, report.info.machine),
+            estimate_agent_slowness(context, record, report),
         )
         for process_id in process_ids
         if not is_extra_agent((report := agents[process_id]).info.name)

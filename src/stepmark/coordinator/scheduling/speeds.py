@@ -2,7 +2,7 @@
 
 A rank's work is its compute and input time per step, as a multiple of the median rank's. It is
 modelled as the rank's weight times its machine's slowness. Both are 1 until a move shows otherwise.
-See journal/roles-by-speed.md.
+See journal/roles-by-speed.md and journal/step-tail.md.
 """
 
 import math
@@ -12,24 +12,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.scheduling.expected_maximum import compute_expected_maximum
 from stepmark.protocol.agent import AgentReport
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.speeds import Move, Speeds
 
 MINIMUM_SAMPLES = 10
 MINIMUM_RANK_GAIN = 0.02
-MINIMUM_STEP_GAIN = 0.01
-MINIMUM_RETRY_GAIN = 0.03
-"""For a gain that exists only if machines that were slow have recovered."""
+MINIMUM_STEP_GAIN = 0.03
 MAX_SLOW_MACHINES = 2048
 """Machines come and go, so the record keeps only the newest measurements."""
-AUTOCORRELATION_FACTOR = 1.2
-"""An autocorrelation of 0.2 between samples widens a standard error by this factor."""
 MINIMUM_WORK = 1e-6
-MAX_STEP_DEVIATION = 1.0
-MAX_SHRINKAGE_STANDARD_ERRORS = 3
-QUARTILE_DEVIATIONS = statistics.NormalDist().inv_cdf(0.75)
 NOISE_STANDARD_ERRORS = 4
 MEDIAN_ERROR_PER_QUARTILE_RANGE = 0.93
 """The standard error of the median of n normal samples is this times their IQR over sqrt(n)."""
@@ -44,12 +36,13 @@ class Measurement(NamedTuple):
     work: list[float]
     persistent_work: list[float]
     """What the work reached in three quarters of the samples."""
+    peak_work: list[float]
+    """What it reached in a quarter of them."""
     standard_error: float
     """Of a rank's work, as a share of it."""
     median_seconds: float
     step_seconds: float
-    step_deviation: float
-    """The standard deviation of the logarithm of a rank's work from sample to sample."""
+    sample_count: int
 
     @property
     def noise_factor(self) -> float:
@@ -73,10 +66,11 @@ def measure_ranks(
         [report.info.machine for report in reports],
         [max(MINIMUM_WORK, median / unit) for _, median, _ in quartiles],
         [max(MINIMUM_WORK, lower / unit) for lower, _, _ in quartiles],
+        [upper / unit for _, _, upper in quartiles],
         MEDIAN_ERROR_PER_QUARTILE_RANGE * quartile_range / math.sqrt(count),
         unit,
         statistics.median(t.step_seconds for t in times),
-        min(MAX_STEP_DEVIATION, quartile_range / (2 * QUARTILE_DEVIATIONS)),
+        count,
     )
 
 
@@ -88,68 +82,57 @@ def estimate_slowness(speeds: Speeds, machine: str, step: int) -> float:
 
 
 def plan_moves(
-    speeds: Speeds, measured: Measurement, spares: Sequence[NodeInfo], step: int
+    speeds: Speeds,
+    measured: Measurement,
+    spares: Sequence[tuple[NodeInfo, float]],
+    step: int,
+    remaining_work: Sequence[float],
 ) -> tuple[list[Move], float]:
-    """Pair the slowest ranks with the fastest spares. Also return the share of a step saved."""
-    for fade_step, minimum_gain in ((0, MINIMUM_STEP_GAIN), (step, MINIMUM_RETRY_GAIN)):
-        moves, gain = _plan_batch(speeds, measured, spares, fade_step)
-        if gain >= minimum_gain:
+    """Pair the slowest ranks with the fastest spares. Also return the share of a step saved.
+
+    spares has the slowness that each one's steal time shows. The share compares the highest
+    persistent_work with the moved ranks' expected_work and the other ranks' remaining_work.
+    """
+    for fade_step in (0, step):  # A machine that was slow gets a rank only if no other batch gains.
+        moves = _pair_ranks(speeds, measured, spares, fade_step)
+        later_work = dict(enumerate(remaining_work)) | {
+            move.rank: move.expected_work for move in moves
+        }
+        saved_work = max(measured.persistent_work) - max(later_work.values())
+        gain = saved_work * measured.median_seconds / measured.step_seconds if moves else 0.0
+        if gain >= MINIMUM_STEP_GAIN:
             return moves, gain
     return [], 0.0
 
 
-def _plan_batch(
-    speeds: Speeds, measured: Measurement, spares: Sequence[NodeInfo], fade_step: int
-) -> tuple[list[Move], float]:
+def _pair_ranks(
+    speeds: Speeds, measured: Measurement, spares: Sequence[tuple[NodeInfo, float]], fade_step: int
+) -> list[Move]:
     """The spares' slowness has faded until fade_step. With 0, it is as it was measured."""
     work = measured.work
-    slowness = {info.machine: estimate_slowness(speeds, info.machine, fade_step) for info in spares}
+    slowness = {
+        info.machine: max(steal_slowness, estimate_slowness(speeds, info.machine, fade_step))
+        for info, steal_slowness in spares
+    }
     ranks = sorted(range(len(work)), key=work.__getitem__)
     for rank in ranks:
         slowness[measured.machines[rank]] = max(1.0, work[rank] / speeds.weights.get(rank, 1.0))
-    targets = sorted(spares, key=lambda i: (slowness[i.machine], i.machine in speeds.machines))
-    moves, untried_ranks = [], set()
+    targets = [info for info, _ in spares]
+    targets.sort(key=lambda info: (slowness[info.machine], info.machine in speeds.machines))
+    moves = []
     for rank in reversed(ranks):
         source = measured.machines[rank]
         if target := next((info for info in targets if info.machine != source), None):
             target_work = speeds.weights.get(rank, 1.0) * slowness[target.machine]
             if target_work * (1 + MINIMUM_RANK_GAIN + measured.standard_error) < work[rank]:
                 moves.append(Move(rank, source, target.name, work[rank], target_work))
-                if target.machine not in speeds.machines:
-                    untried_ranks.add(rank)
                 targets.remove(target)
-    if all(move.work <= move.expected_work * measured.noise_factor for move in moves):
-        return [], 0.0
-    return moves, _estimate_gain(measured, moves, untried_ranks)
+    return moves if any(m.work > m.expected_work * measured.noise_factor for m in moves) else []
 
 
 def discount_seconds(seconds: float) -> float:
     """Return the integral over seconds of a gain of 1 that fades as in estimate_slowness."""
     return HALF_LIFE_SECONDS * math.log1p(max(0.0, seconds) / HALF_LIFE_SECONDS)
-
-
-def _estimate_gain(measured: Measurement, moves: list[Move], untried_ranks: set[int]) -> float:
-    """Return the share of a step saved. The targets of untried_ranks vary like the other machines.
-
-    A step waits for its slowest rank, which is often not the one with the highest median.
-    """
-    noise, error = measured.step_deviation, AUTOCORRELATION_FACTOR * measured.standard_error
-    spread = statistics.median_low(abs(math.log(w)) for w in measured.work) / QUARTILE_DEVIATIONS
-    machine_variance = max(0.0, spread**2 - error**2)
-    error_share = (error / spread) ** 2 if machine_variance else 1.0
-    limit = MAX_SHRINKAGE_STANDARD_ERRORS * error
-    before, deviation = [], math.sqrt(noise**2 + error_share * machine_variance)
-    for work, persistent_work in zip(measured.work, measured.persistent_work, strict=True):
-        # The highest medians are biased high, and a slowdown of half the window may be transient.
-        shrunk_work = work / math.exp(max(-limit, min(limit, error_share * math.log(work))))
-        max_work = persistent_work * (1 + QUARTILE_DEVIATIONS * noise + error)
-        before.append((min(shrunk_work, max_work), deviation))
-    after = list(before)
-    for move in moves:
-        variance = noise**2 + machine_variance * (move.rank in untried_ranks)
-        after[move.rank] = move.expected_work, math.sqrt(variance)
-    saved_work = compute_expected_maximum(before) - compute_expected_maximum(after)
-    return saved_work * measured.median_seconds / measured.step_seconds
 
 
 def add_moves(speeds: Speeds, moves: Sequence[Move], step: int) -> Speeds:
