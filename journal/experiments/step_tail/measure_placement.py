@@ -1,7 +1,7 @@
 """Measures whether a VM can shorten its own steps when its host steals CPU time. See journal/step-tail.md.
 
-    python measure_placement.py run OUTPUT.csv [SECONDS]     on each two-core VM, with nothing else running
-    python measure_placement.py report RESULTS_DIRECTORY     reads every placement*.csv below it
+    python measure_placement.py run OUTPUT.csv [SECONDS [MODE...]]    on each two-core VM, with nothing else running
+    python measure_placement.py report RESULTS_DIRECTORY              reads every placement*.csv below it
 
 Steps of fixed work begin together on all machines, by the wall clock. Each machine draws a mode for each step, so
 the hosts' load is the same for all modes. Four processes wake as often, and use as much CPU time, as Stepmark's.
@@ -24,10 +24,12 @@ MODES = (
     "separate_cores",
     "shared_core",  # The second virtual core stays halted, so it takes no share of the VM's weight on the host.
     "migrate",  # The worker changes its core whenever it has lost a quarter of the last 0.1 s.
+    "fewer_wakeups",  # A quarter of the wakeups, and half of the CPU time.
 )
 PERIOD_SECONDS = 3.0
 HASH_BLOCK, HASH_ROUNDS, CHUNK_ROUNDS = bytes(256 << 10), 3800, 200
 HELPER_COUNT, WAKEUPS_PER_SECOND, HELPER_CORE_SHARE = 4, 16, 0.01
+CPU_FACTORS = {"no_helpers": 0, "fewer_wakeups": 0.5}
 RANK_COUNT, RESAMPLE_COUNT = 480, 300
 COLUMNS = ("mode", "seconds", "cpu_seconds", "run_queue_seconds", "steal0_seconds", "steal1_seconds")
 
@@ -38,8 +40,8 @@ def run_helper(mode_index, parent_pid):
         if mode in ("no_helpers", "batched_helpers"):
             time.sleep((interval := 1.0 if mode == "batched_helpers" else PERIOD_SECONDS) - (time.time() - 0.02) % interval)
         else:
-            time.sleep(interval := random.expovariate(WAKEUPS_PER_SECOND))
-        end_seconds = time.thread_time() + HELPER_CORE_SHARE * interval * (MODES[mode_index.value] != "no_helpers")
+            time.sleep(interval := random.expovariate(WAKEUPS_PER_SECOND / (4 if mode == "fewer_wakeups" else 1)))
+        end_seconds = time.thread_time() + HELPER_CORE_SHARE * interval * CPU_FACTORS.get(MODES[mode_index.value], 1)
         while time.thread_time() < end_seconds:
             pass
 
@@ -61,7 +63,7 @@ def run_step(mode, cores):
             os.sched_setaffinity(0, [cores[core_index]])
 
 
-def run_steps(output_path, seconds=600):
+def run_steps(output_path, seconds=600, *modes):
     cores, end_time = sorted(os.sched_getaffinity(0))[:2], time.time() + float(seconds)
     mode_index = multiprocessing.RawValue("i", 0)
     helpers = [multiprocessing.Process(target=run_helper, args=(mode_index, os.getpid()), daemon=True) for _ in range(HELPER_COUNT)]
@@ -70,7 +72,7 @@ def run_steps(output_path, seconds=600):
     with open(output_path, "w", buffering=1) as output:
         print(*COLUMNS, sep=",", file=output)
         while time.time() < end_time:
-            mode_index.value = random.randrange(len(MODES))
+            mode_index.value = MODES.index(random.choice(modes or MODES))
             mode = MODES[mode_index.value]
             os.sched_setaffinity(0, cores[1:] if mode in ("separate_cores", "shared_core", "migrate") else cores)
             for helper in helpers:
@@ -88,19 +90,20 @@ def compute_expected_maximum(values):
 
 def print_report(directory):
     tables = [np.loadtxt(path, delimiter=",", skiprows=1, ndmin=2) for path in Path(directory).rglob("placement*.csv")]
-    # A step is starved if the steps before and after it lost much time. That choice does not depend on its own mode.
-    lost = [table[:, 1] - table[:, 2] for table in tables]
-    neighbours = np.concatenate([np.roll(seconds, 1) + np.roll(seconds, -1) for seconds in lost])
-    rows, rng = np.concatenate(tables), np.random.default_rng(0)
-    is_starved = neighbours >= np.percentile(neighbours, 95)
+    # The mean of a step's four neighbours predicts its stolen time, and does not depend on its own mode.
+    stolen = [table[:, 1] - table[:, 2] - table[:, 3] for table in tables]
+    predicted = np.concatenate([np.mean([np.roll(seconds, shift) for shift in (-2, -1, 1, 2)], 0) for seconds in stolen])
+    rows, stolen, rng = np.concatenate(tables), np.concatenate(stolen), np.random.default_rng(0)
     print(f"{len(tables)} machines, {len(rows)} steps; ± is two standard errors. Means of {', '.join(COLUMNS[1:])}:")
-    for index, mode in enumerate(MODES):
-        seconds, starved = rows[rows[:, 0] == index, 1], rows[(rows[:, 0] == index) & is_starved, 1:]
+    for index in np.unique(rows[:, 0]).astype(int):
+        seconds = rows[is_chosen := rows[:, 0] == index, 1]
         deviation = np.std([compute_expected_maximum(rng.choice(seconds, len(seconds))) for _ in range(RESAMPLE_COUNT)])
+        ratio = stolen[is_chosen].sum() / predicted[is_chosen].sum()
+        error = np.linalg.norm((stolen - ratio * predicted)[is_chosen]) / predicted[is_chosen].sum()
         print(
-            f"{mode:16} all {rows[rows[:, 0] == index, 1:].mean(0).round(3)}, 99% {np.percentile(seconds, 99):.2f},",
+            f"{MODES[index]:16} {rows[is_chosen, 1:].mean(0).round(3)}, 99% {np.percentile(seconds, 99):.2f},",
             f"last of {RANK_COUNT} {compute_expected_maximum(seconds):.2f} ± {2 * deviation:.2f};",
-            f"starved 5% {starved.mean(0).round(3)} ± {2 * starved[:, 0].std() / len(starved) ** 0.5:.3f}",
+            f"stolen from the worker {stolen[is_chosen].mean():.4f}, or {ratio:.2f} ± {2 * error:.2f} times its neighbours'",
         )
 
 
