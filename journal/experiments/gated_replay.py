@@ -81,6 +81,7 @@ def choose_seconds(work, megabytes, loss):
             info=SimpleNamespace(machine=str(rank)),
             step_times=StepTimes(steps.mean() - idle, 0.0, idle, 30, (0.0,) * 3, idle),
             is_memory_bounded=False,
+            steal_fraction=0.0,
             upload=SimpleNamespace(
                 snapshot=SimpleNamespace(generation=1, step=1, held=False, step_log=None),
                 prepared=SimpleNamespace(stored_bytes=int(1e6 * megabytes[rank])),
@@ -90,6 +91,7 @@ def choose_seconds(work, megabytes, loss):
     ]
     modes, latency = UploadModes(), max(15.0, 31 * megabytes.max() / 3330)
     modes.add_commit(reports, False, (latency, 0.6 * latency))
+    modes.update_receiver_weights(reports)
     weights = np.array([modes.receiver_weights.get(r.info.machine, 0.0) for r in reports])
     return float(modes.choose_gated_seconds(loss)), weights / weights.sum()
 

@@ -50,3 +50,27 @@ def test_command_ends_the_gating_and_restarts_the_timeout(monkeypatch, action):
     permit = agent.machine.directive.permit
     assert (permit.attempt, permit.gated_seconds, permit.hold) == (attempt, 0, action == "stop")
     cluster.run_until(lambda: cluster.list_events("abort"), timeout=30)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"checkpoint_steps": 30},
+        {"checkpoint_steps": None, "checkpoint_seconds": 10.0},
+        {"checkpoint_steps": None, "checkpoint_seconds": 10.0, "snapshot_seconds": 3.0},
+    ],
+    ids=["steps", "seconds", "local_snapshots"],
+)
+def test_receivers_are_weighted_once_and_shortly_before_each_snapshot(monkeypatch, options):
+    times = []
+    monkeypatch.setattr(UploadModes, "choose_gated_seconds", lambda *_: GATED_SECONDS)
+    cluster = start_cluster(step_count=100_000, storage_nodes=4, options=options)
+    cluster.run_until(lambda: cluster.list_events("commit"))
+    monkeypatch.setattr(
+        UploadModes, "update_receiver_weights", lambda *_: times.append(cluster.loop.now)
+    )
+    agent = find_agent(cluster, 0)
+    for count in (1, 2, 3):
+        cluster.run_until(lambda: not agent.machine.buffers.running_upload)
+        cluster.run_until(lambda: agent.machine.buffers.running_upload)
+        assert len(times) == count and 0.2 < cluster.loop.now - times[-1] < 2

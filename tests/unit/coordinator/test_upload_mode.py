@@ -56,7 +56,7 @@ class Job:
         """20 of 100 steps overlap the checkpoint."""
         delay, latency = self.gated_costs if is_gated else self.paced_costs
         reports = [
-            self._create_report(m, seconds) for m in range(4) for seconds in self.idle_seconds
+            self.create_report(m, seconds) for m in range(4) for seconds in self.idle_seconds
         ]
         self.modes.add_commit(reports, is_gated, (latency, latency), was_hurried)
         self.measurements.add_snapshots([report.upload for report in reports], latency)
@@ -68,12 +68,13 @@ class Job:
         self.step, self.log = self.step + 100, StepLog(self.step, 1, 20, *columns)
         return is_gated
 
-    def _create_report(self, machine, idle_seconds):
+    def create_report(self, machine, idle_seconds):
         work = self.step_seconds - idle_seconds
         return SimpleNamespace(
             info=SimpleNamespace(machine=machine),
             step_times=StepTimes(work, 0.0, idle_seconds, 30, (work,) * 3, idle_seconds),
             is_memory_bounded=False,
+            steal_fraction=0.0,
             upload=SimpleNamespace(
                 snapshot=SimpleNamespace(
                     generation=self.generation,
@@ -263,3 +264,13 @@ def test_steps_after_an_aborted_snapshot_are_no_measurement():
     job.log = replace(job.log, first_step=job.log.first_step + 50)
     job.run_commit(is_gated=False)
     assert job.modes.estimate_delay(is_gated=False) is None
+
+
+@pytest.mark.parametrize(("idle_seconds", "steal_fraction"), [(0.1, 0.0), (0.7, 0.5)])
+def test_machine_that_has_slowed_since_the_commit_receives_nothing(idle_seconds, steal_fraction):
+    job = Job()
+    job.run_commits(1)
+    reports = [job.create_report(machine, 0.7 if machine else idle_seconds) for machine in range(4)]
+    reports[0].steal_fraction = steal_fraction
+    job.modes.update_receiver_weights(reports)
+    assert sorted(job.modes.receiver_weights) == [1, 2, 3]

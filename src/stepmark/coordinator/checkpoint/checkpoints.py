@@ -32,6 +32,8 @@ STOP_TIMEOUTS = 4
 """In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
 REPLACED_UPLOAD_FRACTION = 0.5
 """An upload that has sent more of a leaving rank's part precedes the held one."""
+WEIGHTING_STEP_COUNT, MIN_WEIGHTING_SECONDS = 2, 1.0
+"""The receivers are weighted this long before a snapshot, so that all agents know them by then."""
 PERSISTENT_ABORT_COUNT = 3
 """After this many aborts in a row, the next attempt is not expected to commit either."""
 
@@ -59,6 +61,7 @@ class Checkpoints(Committer):
         self._next_attempt: CheckpointAttempt | None = None
         self._proposed_reports: list[AgentReport] = []
         self._request_interval_seconds: float | None = None
+        self._has_fresh_weights = False
         self._measurements = context.measurements
         self._cost_seconds = 0.0
         """The estimate of C for the open attempt's upload mode."""
@@ -143,6 +146,8 @@ class Checkpoints(Committer):
             self._plan_gating(attempt, record)
         if is_awaited or hold or (self._next_attempt and not self._next_attempt.is_local):
             self.end_gating()
+        if attempt.gated_seconds and attempt.snapshot_time is None:
+            self._refresh_weights(now, record, reports)
         if self._is_reference_overdue(now, reports, hold):
             self.skip_reference_digests()
         permit, may_overlap = self.permit, is_local_due and not (due or hold)
@@ -228,6 +233,8 @@ class Checkpoints(Committer):
         measurements.upload_modes.add_commit(
             self._proposed_reports, is_gated, latencies, attempt.was_hurried
         )
+        if not self._has_fresh_weights:  # The next snapshot may be as unforeseen as this one.
+            measurements.upload_modes.update_receiver_weights(self._proposed_reports)
         measurements.add_snapshots(attempt.uploads, commit_seconds=latencies[0])
         fields: dict[str, float] = {"slow_machine_count": len(measurements.slow_machines)}
         if cost := measurements.estimate_checkpoint_seconds(is_gated):
@@ -236,7 +243,7 @@ class Checkpoints(Committer):
         is_requested = self.committed and self.permit and not self.permit.due
         interval_seconds = attempt.snapshot_time - self.boundary_time
         self._request_interval_seconds = interval_seconds if is_requested else None
-        self.committed = attempt.uploads[0].snapshot
+        self.committed, self._has_fresh_weights = attempt.uploads[0].snapshot, False
         self.boundary_time = attempt.snapshot_time
         self.local_time = max(self.local_time, attempt.snapshot_time)
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
@@ -249,6 +256,23 @@ class Checkpoints(Committer):
             attempt.gated_seconds = measurements.upload_modes.choose_gated_seconds(model)
             measurements.update_costs()
         self._select_mode(is_gated=attempt.gated_seconds > 0)
+
+    def _refresh_weights(
+        self, now: float, record: ControlRecord, reports: list[AgentReport]
+    ) -> None:
+        """Only once for each checkpoint, because new weights rebuild every directive."""
+        if self._has_fresh_weights:
+            return
+        modes = self._measurements.upload_modes
+        if step_count := self._context.config.checkpoint_steps:
+            seconds = (step_count - reports[0].progress.step % step_count) * modes.step_seconds
+        else:
+            interval = self._request_interval_seconds or self.get_intervals(record)[0]
+            seconds = self.boundary_time + (interval or 0.0) - now
+        if seconds <= max(MIN_WEIGHTING_SECONDS, WEIGHTING_STEP_COUNT * modes.step_seconds):
+            self._has_fresh_weights = True
+            modes.update_receiver_weights(reports)
+            self._measurements.select_receiver_weights(is_gated=True)
 
     def _select_mode(self, is_gated: bool) -> None:
         self._measurements.select_receiver_weights(is_gated)

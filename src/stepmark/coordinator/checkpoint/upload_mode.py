@@ -3,6 +3,7 @@
 A gated upload delays the steps less, but commits later. See journal/gated-duration.md.
 """
 
+import itertools
 import statistics
 from collections.abc import Sequence
 
@@ -37,6 +38,8 @@ class UploadModes:
         """The result of the last choice, unless that was a probe of the other mode."""
         self._paced, self._gated = UploadSamples(), UploadSamples()
         self._model: UploadModel | None = None
+        self._part_sizes: list[int] = []
+        """The stored bytes of each rank in the last commit."""
         self._gated_prior_seconds = 0.0
         self._last_upload: tuple[int, int, UploadSamples | None] = (0, 0, None)
         """The last commit's generation and step, and the samples that its delay belongs to."""
@@ -71,6 +74,14 @@ class UploadModes:
         if samples:
             samples.latencies.append(latencies)
             self._last_commit_counts[is_gated] = self._commit_count
+
+    def update_receiver_weights(self, reports: Sequence[AgentReport]) -> None:
+        """Call it shortly before a snapshot: the slow machines change within tens of steps."""
+        idle_seconds, sizes = self._measure_machines(reports)
+        steal_fractions = {report.info.machine: report.steal_fraction for report in reports}
+        usable_seconds = {m: idle * (1 - steal_fractions[m]) for m, idle in idle_seconds.items()}
+        if usable_seconds:
+            self.receiver_weights = compute_receiver_weights(usable_seconds, sizes)
 
     def estimate_delay(self, is_gated: bool) -> float | None:
         """Return the seconds that such an upload delays the job, or None before any sample."""
@@ -125,17 +136,25 @@ class UploadModes:
 
     def _update_model(self, reports: Sequence[AgentReport]) -> None:
         self.is_memory_bounded = any(report.is_memory_bounded for report in reports)
-        idle_seconds: dict[str, float] = {}
-        sizes: dict[str, int] = {}
-        step_seconds = []
-        for report in reports:
-            if (times := report.step_times) and report.upload and report.upload.prepared:
-                machine, seconds = report.info.machine, times.idle_seconds
-                # A gate is open only while all ranks of its machine wait.
-                idle_seconds[machine] = min(seconds, idle_seconds.get(machine, seconds))
-                sizes[machine] = sizes.get(machine, 0) + report.upload.prepared.stored_bytes
-                step_seconds.append(times.step_seconds)
+        self._part_sizes = [
+            r.upload.prepared.stored_bytes if r.upload and r.upload.prepared else 0 for r in reports
+        ]
+        step_seconds = [report.step_times.step_seconds for report in reports if report.step_times]
         if step_seconds and (median := statistics.median(step_seconds)):
+            idle_seconds, sizes = self._measure_machines(reports)
             loads = (MachineLoad(size, idle_seconds[m] / median) for m, size in sizes.items())
             self.step_seconds, self._model = median, UploadModel(loads, median)
-            self.receiver_weights = compute_receiver_weights(idle_seconds, sizes)
+
+    def _measure_machines(
+        self, reports: Sequence[AgentReport]
+    ) -> tuple[dict[str, float], dict[str, int]]:
+        """Return the seconds of a step in which each machine's ranks all wait, and its bytes."""
+        idle_seconds: dict[str, float] = {}
+        sizes: dict[str, int] = {}
+        # After a resize, the sizes of the last commit's parts stand in for the new ones.
+        for report, size in zip(reports, itertools.cycle(self._part_sizes)):
+            if times := report.step_times:
+                machine, seconds = report.info.machine, times.idle_seconds
+                idle_seconds[machine] = min(seconds, idle_seconds.get(machine, seconds))
+                sizes[machine] = sizes.get(machine, 0) + size
+        return idle_seconds, sizes
