@@ -1,6 +1,7 @@
 """The I/O layer of an agent."""
 
 import asyncio
+import math
 import os
 import socket
 import time
@@ -101,7 +102,7 @@ class AgentNode:
         )
         self._gate = Gate(config.gate)
         self._gate.open()
-        self._gate.set_unsent_fraction(0.0)
+        self._gate.set_upload_seconds(0.0)
         self._may_gate = config.gate and config.job.upload_bytes_per_second is None
         self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
         self._uplink = Uplink(config, tasks, self._handle_event)
@@ -213,7 +214,7 @@ class AgentNode:
                     size = os.pwrite(self._index_descriptor, encode_envelope(action), 0)
                     os.ftruncate(self._index_descriptor, size)
                 case StartSeal():
-                    self._gate.set_unsent_fraction(float(action.snapshot.held))
+                    self._gate.set_upload_seconds(math.inf if action.snapshot.held else 0.0)
                     self._start_task(
                         "seal", partial(transfers.seal_snapshot, action), machine.handle_upload_done
                     )

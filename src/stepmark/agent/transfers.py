@@ -1,5 +1,6 @@
 """The agent's bulk I/O. Each method runs in its own thread."""
 
+import math
 from collections import ChainMap
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -115,7 +116,7 @@ class Transfers:
     def upload_part(self, action: StartUpload, transfer: Transfer) -> Upload:
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
         known_bases = ChainMap(*self._known_bases)
-        transfer.gate.set_unsent_fraction(float(transfer.is_awaited))
+        transfer.gate.set_upload_seconds(math.inf if transfer.is_awaited else 0.0)
         try:
             digests = self._get_sealed_digests(action, transfer)
             upload = PartUpload(action, part, digests, self._uploader, transfer, known_bases)
@@ -123,7 +124,7 @@ class Transfers:
         except (TransferError, CorruptionError) as error:
             return Upload(action.snapshot, error=str(error))
         finally:
-            transfer.gate.set_unsent_fraction(0.0)
+            transfer.gate.set_upload_seconds(0.0)
         self._cache_bases(upload.used_bases)
         return Upload(action.snapshot, prepared, seal=action.seal)
 

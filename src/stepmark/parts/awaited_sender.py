@@ -10,7 +10,6 @@ import select
 import socket
 import ssl
 import statistics
-import struct
 import time
 from collections import deque
 from collections.abc import Callable
@@ -21,7 +20,6 @@ from typing import Literal
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.messages import Accepted, FragmentEnd, UploadProgress, WriteFragment
 from stepmark.parts.streams import (
-    CANCELLATION_SECONDS,
     ROUND_BYTES,
     Stream,
     choose_range_bytes,
@@ -31,22 +29,33 @@ from stepmark.parts.stripe_copy import StripeCopy
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
 from stepmark.transport.framing import encode_frame
-from stepmark.transport.sockets import has_buffered_input
+from stepmark.transport.sockets import (
+    count_unacknowledged_bytes,
+    has_buffered_input,
+    reset_on_close,
+)
 
 MIN_SHARE_BYTES = 2 << 20
 """The sockets' buffers take a smaller fragment at once, so its streams are independent anyway."""
-LEAD_BYTES = 32 << 20
+LEAD_BYTES = 16 << 20
 """Of all parity streams together: what is encoded and not yet sent."""
 CONNECT_POLL_SECONDS = 0.002
-CHECK_SECONDS = 0.02
+CHECK_SECONDS = 0.05
 """Between checks for timeouts and for holders to replace."""
-MIN_STALL_SECONDS = 0.3
+RATE_SECONDS = 0.15
+STALLING_FRACTION = 0.25
+"""If more of the streams are pending, the upload waits for its own machine or for all holders."""
+MIN_STALL_SECONDS = 0.2
 STALL_FRACTION = 0.1
-"""A holder is replaced once it alone has stalled the upload for this share of its duration."""
-MIN_COMPARISON_SECONDS = 0.5
-MIN_COMPARED_FRACTION = 0.12
-OVERLOAD_RATIO = 0.5
-"""A holder is replaced if its machine's own upload is below this share of the median progress."""
+"""A holder is replaced once it has stalled the upload for this share of its duration."""
+MIN_ESTIMATE_SECONDS = 0.6
+MIN_ESTIMATE_FRACTION = 0.2
+"""Of the median upload. An earlier UploadProgress shows mostly when the holder's upload began."""
+ESTIMATED_FRACTION = 0.75
+"""Of the holders, before any is compared with the median."""
+OVERLOAD_FACTORS = (3.0, 2.2, 1.75)
+"""By the spares that are left: how many times the median a holder's own upload may take."""
+MIN_OVERLOAD_SECONDS = 0.5
 
 
 @dataclass(eq=False)
@@ -55,15 +64,20 @@ class AwaitedStream(Stream):
     phase: Literal["connecting", "opening", "sending", "closing", "stored"] = "connecting"
     unsent: deque[memoryview] = field(default_factory=deque)
     """The rest of the chunk or message that the socket has not taken. sent_bytes includes it."""
+    delivered_bytes: int = 0
+    """Of sent_bytes, those that had left the kernel's send queue at the last check."""
+    sample: tuple[float, int] = (0.0, 0)
+    """A time and its delivered_bytes, from which the next bytes_per_second is measured."""
+    bytes_per_second: float = 0.0
     is_socket_full: bool = False
     is_replaced: bool = False
     """Another stream has the same number. The first to be stored counts."""
     event_time: float = field(default_factory=time.monotonic)
     parity: dict[int, memoryview] = field(default_factory=dict)
     """The ranges that are encoded and not yet sent, by offset."""
-    received_bytes: int = 0
-    holder_fractions: tuple[float, float] = (0.0, 0.0)
-    """Of the holder's last two UploadProgress messages."""
+    holder_seconds: float = 0.0
+    progress_time: float = 0.0
+    """Both are of the holder's last UploadProgress."""
 
     @property
     def is_active(self) -> bool:
@@ -95,8 +109,8 @@ class AwaitedSender:
         ]
         """All that it has started, replacements last. The caller closes their connections."""
         self._active = list(self.streams)
-        self._total_size = sum(stream.size for stream in self.streams)
-        transfer.planned_bytes += self._total_size
+        transfer.planned_bytes += (total_size := sum(stream.size for stream in self.streams))
+        self._total_size = max(1, total_size)
         self._hashers = {stream.number: stream.hasher for stream in self.streams}
         self._range_bytes = choose_range_bytes(code)
         self._lead_bytes = max(ROUND_BYTES, LEAD_BYTES // code.parity_count)
@@ -105,6 +119,8 @@ class AwaitedSender:
         self._read_offset = 0
         self._poller = select.epoll()
         self._by_descriptor: dict[int, AwaitedStream] = {}
+        self._idle_seconds = 0.0
+        """Since the last check."""
         self._start_time = self._check_time = time.monotonic()
 
     def send_fragments(
@@ -116,7 +132,7 @@ class AwaitedSender:
         """
         is_verified = False
         with self._poller:
-            while self._active and len(self.list_failures()) <= spare_count:
+            while self._active:
                 if not is_verified and self._read_offset >= self._code.share_size:
                     if self._copy.hasher.compute_digest() != digest:
                         return False
@@ -126,7 +142,9 @@ class AwaitedSender:
                     self._check_streams()
                     if slow_stream_seconds and drop_slow_stream(self._active, slow_stream_seconds):
                         slow_stream_seconds = None
-                self._active = [stream for stream in self._active if stream.is_active]
+                if len(active := [s for s in self._active if s.is_active]) < len(self._active):
+                    failure_count = sum(s.error is not None for s in self.list_results())
+                    self._active = active if failure_count <= spare_count else []
         return True
 
     def list_results(self) -> list[AwaitedStream]:
@@ -135,41 +153,36 @@ class AwaitedSender:
         by_number = {stream.number: stream for stream in ordered}
         return [by_number[number] for number in self._hashers]
 
-    def list_failures(self) -> list[AwaitedStream]:
-        if not any(stream.error for stream in self.streams):
-            return []
-        return [stream for stream in self.list_results() if stream.error]
-
     def _advance_upload(self, is_verified: bool) -> bool:
-        """Send a chunk or read a stripe. Return False if neither is possible now."""
-        limit, ready = self._code.share_size, None
+        """Send a chunk of the streams that are furthest behind. Return False if all must wait."""
+        limit, writable = self._code.share_size, []
+        # Only a replacement, or the stream that it has replaced, can be further behind.
+        oldest_offset = self._read_offset - self._lead_bytes - self._range_bytes
         for stream in self._active:
-            if stream.sent_bytes < stream.size and self._is_within_lead(stream):
+            if oldest_offset < stream.sent_bytes < stream.size and not stream.is_replaced:
                 limit = min(limit, stream.sent_bytes + self._lead_bytes)
-        for stream in self._active:
             if stream.phase == "connecting":
                 self._open_stream(stream)
             elif not stream.is_socket_full and (stream.unsent or stream.phase == "sending"):
-                end = min(stream.size, stream.sent_bytes + ROUND_BYTES)
-                is_ready = is_verified if stream.sent_bytes == end else end <= limit
-                if (stream.unsent or is_ready) and not (
-                    ready and ready.sent_bytes <= stream.sent_bytes
-                ):
-                    ready = stream
-        if ready:
-            if not ready.unsent:
-                self._load_chunk(ready)
-            self._send_unsent(ready)
-        elif self._read_offset < limit:
+                writable.append(stream)
+        # A stream that has sent its bytes has only FragmentEnd left.
+        ready = [
+            s
+            for s in writable
+            if s.unsent
+            or is_verified
+            or s.sent_bytes < min(s.size, s.sent_bytes + ROUND_BYTES) <= limit
+        ]
+        end = min([stream.sent_bytes for stream in ready], default=0) + ROUND_BYTES
+        for stream in ready:
+            if not stream.unsent and stream.sent_bytes < end:
+                self._load_chunk(stream)
+            if stream.unsent:
+                self._send_unsent(stream)
+        if not ready and self._read_offset < limit:
             self._read_stripe()
-        else:
-            return False
-        return True
-
-    def _is_within_lead(self, stream: AwaitedStream) -> bool:
-        """Only a replacement, or the stream that it has replaced, may be further behind."""
-        lag_bytes = self._read_offset - stream.sent_bytes
-        return not stream.is_replaced and lag_bytes < self._lead_bytes + self._range_bytes
+            return True
+        return bool(ready)
 
     def _read_stripe(self) -> None:
         self._copy.load_ranges(self._read_offset)
@@ -238,16 +251,13 @@ class AwaitedSender:
             stream.close_with_error(error)
 
     def _handle_events(self, is_idle: bool) -> None:
-        """The time that it waits counts against each stream that is blocked."""
-        start_time, blocked, timeout = time.monotonic(), [], 0.0
+        start_time, timeout = time.monotonic(), 0.0
         if is_idle and all(stream.is_active for stream in self._active):
-            blocked = [stream for stream in self._active if stream.is_blocked]
-            is_connecting = any(stream.phase == "connecting" for stream in blocked)
-            timeout = CONNECT_POLL_SECONDS if is_connecting else CHECK_SECONDS
+            is_connecting = any(stream.phase == "connecting" for stream in self._active)
+            timeout = CONNECT_POLL_SECONDS if is_connecting else CHECK_SECONDS / 2
         events = self._poller.poll(timeout)
         now = time.monotonic()
-        for stream in blocked:  # A pause of this process says nothing about the holder.
-            stream.blocked_seconds += min(now - start_time, CANCELLATION_SECONDS)
+        self._idle_seconds += min(now - start_time, timeout)  # The rest was a pause.
         for descriptor, mask in events:
             stream = self._by_descriptor[descriptor]
             stream.event_time = now
@@ -269,8 +279,7 @@ class AwaitedSender:
             return
         for reply in replies:
             if isinstance(reply, UploadProgress):
-                stream.received_bytes = reply.received_bytes
-                stream.holder_fractions = (stream.holder_fractions[1], reply.sent_fraction)
+                stream.holder_seconds, stream.progress_time = reply.upload_seconds, time.monotonic()
             elif isinstance(reply, Accepted) and stream.phase == "opening":
                 stream.phase = "sending"
             elif isinstance(reply, Accepted) and stream.phase == "closing":
@@ -284,53 +293,72 @@ class AwaitedSender:
         now = time.monotonic()
         self._check_time = now + CHECK_SECONDS
         self._transfer.check_cancelled()
-        received_bytes = sum(s.received_bytes for s in self.streams if not s.is_replaced)
-        self._transfer.gate.set_unsent_fraction(1 - received_bytes / max(1, self._total_size))
+        undelivered, pending = {}, []
         for stream in self._active:
-            is_waiting = stream.is_active and stream.connection and stream.is_blocked
-            if is_waiting and now - stream.event_time > self._timeout:
-                stream.close_with_error(TimeoutError("timed out"))
+            if stream.is_active:
+                self._update_delivery(now, stream)
+            if stream.is_active and not stream.is_replaced:
+                undelivered[stream] = stream.size - stream.delivered_bytes
+                if stream.is_blocked or stream.delivered_bytes < stream.sent_bytes:
+                    pending.append(stream)
+        if (fraction := 1 - sum(undelivered.values()) / self._total_size) > 0:
+            self._transfer.gate.set_upload_seconds((now - self._start_time) / fraction)
+        count = len(self._hashers)
+        if len(pending) <= min(count - 1, max(1, STALLING_FRACTION * count)):
+            for stream in pending:
+                stream.blocked_seconds += self._idle_seconds
+        self._idle_seconds = 0.0
         if spare := next(filter(self._is_connected, self._spares), None):
-            if slow := self._find_overloaded_holder(now):
+            early = [stream for stream, size in undelivered.items() if 2 * size >= stream.size]
+            if slow := self._find_overloaded_holder(early):
                 self._replace_stream(slow, spare, is_kept=False)
-            elif slow := self._find_stalled_holder(now):
-                self._replace_stream(slow, spare, is_kept=2 * slow.sent_bytes > slow.size)
+            elif slow := self._find_stalled_holder(pending):
+                self._replace_stream(slow, spare, is_kept=slow not in early)
+
+    def _update_delivery(self, now: float, stream: AwaitedStream) -> None:
+        """It may time out. Once the object is read, a slow delivery no longer prevents that."""
+        if stream.connection is None:
+            return
+        size = max(0, stream.sent_bytes - count_unacknowledged_bytes(stream.connection))
+        if size > stream.delivered_bytes and self._read_offset < self._code.share_size:
+            stream.event_time = now
+        if now - stream.sample[0] >= RATE_SECONDS:
+            stream.bytes_per_second = (size - stream.sample[1]) / (now - stream.sample[0])
+            stream.sample = (now, size)
+        stream.delivered_bytes = size
+        if stream.is_blocked and now - stream.event_time > self._timeout:
+            stream.close_with_error(TimeoutError("timed out"))
 
     def _is_connected(self, holder: Holder) -> bool:
         future = self._connections[holder.node_id]
         return future.done() and future.exception() is None
 
-    def _find_overloaded_holder(self, now: float) -> AwaitedStream | None:
-        """Receiving costs a machine as much as sending, so one that is behind should only send.
-
-        The median is one message old, so no holder is behind for having been served last. One spare
-        is left for a holder that stalls.
-        """
-        if len(self._spares) < 2 or now - self._start_time < MIN_COMPARISON_SECONDS:
+    def _find_overloaded_holder(self, streams: list[AwaitedStream]) -> AwaitedStream | None:
+        """Receiving costs a machine as much as sending, so one that is behind should only send."""
+        estimates = [stream.holder_seconds for stream in self.streams if stream.progress_time]
+        median = statistics.median_high(estimates or [0.0])
+        oldest_time = self._start_time + max(MIN_ESTIMATE_SECONDS, MIN_ESTIMATE_FRACTION * median)
+        recent = {stream for stream in self.streams if stream.progress_time >= oldest_time}
+        if len(recent) < ESTIMATED_FRACTION * len(self._hashers):
             return None
-        median = statistics.median_low(stream.holder_fractions[0] for stream in self.streams)
-        streams = [s for s in self._list_replaceable() if 2 * s.received_bytes <= s.size]
-        slowest = min(streams, key=lambda stream: stream.holder_fractions[1], default=None)
-        is_behind = slowest and slowest.holder_fractions[1] < OVERLOAD_RATIO * median
-        return slowest if is_behind and median >= MIN_COMPARED_FRACTION else None
+        factor = OVERLOAD_FACTORS[min(len(self._spares), len(OVERLOAD_FACTORS)) - 1]
+        limit = max(factor * median, median + MIN_OVERLOAD_SECONDS)
+        overloaded = (s for s in streams if s in recent and s.holder_seconds > limit)
+        return max(overloaded, key=lambda stream: stream.holder_seconds, default=None)
 
-    def _find_stalled_holder(self, now: float) -> AwaitedStream | None:
-        seconds = max(MIN_STALL_SECONDS, STALL_FRACTION * (now - self._start_time))
-        seconds += self._get_median_blocked_seconds()
-        slowest = max(self._list_replaceable(), key=lambda s: s.blocked_seconds, default=None)
-        return slowest if slowest and slowest.blocked_seconds >= seconds else None
-
-    def _list_replaceable(self) -> list[AwaitedStream]:
-        return [stream for stream in self._active if stream.is_active and not stream.is_replaced]
-
-    def _get_median_blocked_seconds(self) -> float:
-        return statistics.median_low(stream.blocked_seconds for stream in self.streams)
+    def _find_stalled_holder(self, streams: list[AwaitedStream]) -> AwaitedStream | None:
+        """A replacement gets more time, because it sends a whole fragment by itself."""
+        seconds = max(MIN_STALL_SECONDS, STALL_FRACTION * (time.monotonic() - self._start_time))
+        for stream in sorted(streams, key=lambda stream: -stream.blocked_seconds):
+            limit = seconds * sum(other.number == stream.number for other in self.streams)
+            is_ending = 0 < stream.size - stream.delivered_bytes < stream.bytes_per_second * limit
+            if stream.blocked_seconds >= limit and not is_ending:
+                return stream
+        return None
 
     def _replace_stream(self, stream: AwaitedStream, spare: Holder, is_kept: bool) -> None:
         """With is_kept, stream goes on beside its replacement."""
         replacement = AwaitedStream(stream.number, spare, size=stream.size)
-        replacement.blocked_seconds = self._get_median_blocked_seconds()
-        replacement.holder_fractions = (1.0, 1.0)
         replacement.parity = dict(stream.parity)
         stream.is_replaced = True
         self._spares.remove(spare)
@@ -341,11 +369,8 @@ class AwaitedSender:
             self._cancel_stream(stream)
 
     def _cancel_stream(self, stream: AwaitedStream) -> None:
-        """A reset discards what the socket still holds, so the holder does not receive it."""
         if stream.connection:
-            stream.connection.setsockopt(
-                socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
-            )
+            reset_on_close(stream.connection)
         stream.close_with_error(ConnectionAbortedError("another holder took the fragment"))
         stream.parity.clear()
         self._transfer.planned_bytes -= stream.size - stream.sent_bytes

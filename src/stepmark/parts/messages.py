@@ -38,10 +38,8 @@ class WriteFragment(Struct, frozen=True, tag=True):
 
 
 class UploadProgress(Struct, frozen=True, tag=True):
-    received_bytes: int
-    """Of the fragment."""
-    sent_fraction: float
-    """Of the upload that the node's own machine is sending. It is 1 if there is none."""
+    upload_seconds: float
+    """How long the upload that the node's own machine is sending will take in all, or 0."""
 
 
 class Credit(Struct, frozen=True, tag=True):

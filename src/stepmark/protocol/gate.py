@@ -2,7 +2,7 @@
 
 Each rank publishes the interval in which it closes the gate. The interval ends by itself, so a rank
 that hangs or dies cannot keep the gate closed. No result depends on a gate, only the timing.
-Each agent also publishes how much of an upload that the job waits for it has yet to send.
+Each agent also publishes the expected duration of its upload, while the job waits for that.
 """
 
 import math
@@ -37,7 +37,7 @@ class Gate:
         memory = mmap.mmap(descriptors.memory, 0) if descriptors else bytearray()
         values = memoryview(memory).cast("d")
         slot_count = len(memory) // _SLOT_BYTES
-        self._times, self._unsent_fractions = values[: 2 * slot_count], values[2 * slot_count :]
+        self._times, self._upload_seconds = values[: 2 * slot_count], values[2 * slot_count :]
 
     def close_between(self, start_time: float, end_time: float) -> None:
         """Replace this rank's interval. The times are those of time.monotonic.
@@ -71,13 +71,13 @@ class Gate:
             not start and now < end for start, end in zip(times[::2], times[1::2], strict=True)
         )
 
-    def set_unsent_fraction(self, fraction: float) -> None:
+    def set_upload_seconds(self, seconds: float) -> None:
+        """seconds is infinite until the first byte has been delivered, and 0 without an upload."""
         if self.descriptors:
-            self._unsent_fractions[self.descriptors.slot] = fraction
+            self._upload_seconds[self.descriptors.slot] = seconds
 
-    def get_sent_fraction(self) -> float:
-        """Return that of the machine's slowest upload that the job waits for, or 1."""
-        return 1 - max(self._unsent_fractions.tolist(), default=0.0)
+    def get_upload_seconds(self) -> float:
+        return max(self._upload_seconds.tolist(), default=0.0)
 
     def wait_until_open(self, timeout_seconds: float) -> None:
         if timeout_seconds > 0 and self.get_open_seconds() < 0:

@@ -50,8 +50,8 @@ from stepmark.transport.admission import accept_connections
 from stepmark.transport.sockets import receive_batches, receive_message, send_message
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
-REPORTED_FRACTION = 0.75
-"""Of a fragment. Later progress would change no decision of its sender."""
+WRITE_BATCH_MILLISECONDS = 1000
+"""A stream of a wide code carries a few MB/s, so a shorter wait would end before most batches."""
 _Request = FragmentRequest | RelayedWrite | ReadManifests | ReadLogs
 _REQUEST_DECODER: msgspec.msgpack.Decoder[_Request] = msgspec.msgpack.Decoder(_Request)
 _END_DECODER = msgspec.msgpack.Decoder(FragmentEnd)
@@ -213,14 +213,15 @@ class FragmentServer:
         def receive_unless_fenced(buffer: memoryview) -> None:
             nonlocal received_bytes
             check_fence()
-            if request.is_awaited and received_bytes + IO_BYTES < REPORTED_FRACTION * request.size:
-                progress = UploadProgress(received_bytes, self._gate.get_sent_fraction())
-                send_message(connection, progress)
+            if request.is_awaited and IO_BYTES <= received_bytes <= request.size / 2:
+                send_message(connection, UploadProgress(self._gate.get_upload_seconds()))
             receive_data(buffer)
             received_bytes += len(buffer)
 
         with ExitStack() as resources:
-            receive_data: Callable[[memoryview], None] = partial(receive_batches, connection)
+            receive_data: Callable[[memoryview], None] = partial(
+                receive_batches, connection, timeout_milliseconds=WRITE_BATCH_MILLISECONDS
+            )
             if request.is_gated:
                 poller = resources.enter_context(GatePoller(self._gate))
                 receiver = GatedReceiver(

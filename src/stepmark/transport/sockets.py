@@ -1,7 +1,10 @@
 """Authenticated blocking sockets, for threads that move bulk data."""
 
+import fcntl
 import select
 import socket
+import struct
+import termios
 from collections.abc import Generator
 from contextlib import suppress
 from typing import Annotated, TypeVar, cast
@@ -116,21 +119,38 @@ def _count_buffered_bytes(connection: socket.socket) -> int:
     return connection.pending() if hasattr(connection, "pending") else 0
 
 
-def receive_batches(connection: socket.socket, buffer: memoryview) -> None:
+def count_unacknowledged_bytes(connection: socket.socket) -> int:
+    """Return the size of the kernel's send queue, or 0 if the kernel does not tell."""
+    with suppress(OSError):
+        return int(struct.unpack("i", fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)))[0])
+    return 0
+
+
+def reset_on_close(connection: socket.socket) -> None:
+    """The peer then does not receive what the send queue still holds."""
+    with suppress(OSError):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+def receive_batches(
+    connection: socket.socket,
+    buffer: memoryview,
+    timeout_milliseconds: int = BATCH_TIMEOUT_MILLISECONDS,
+) -> None:
     """Like receive_into, but the thread wakes once for each batch instead of each packet."""
     for offset in range(0, len(buffer), BATCH_PLAINTEXT_BYTES):
         batch = buffer[offset : offset + BATCH_PLAINTEXT_BYTES]
         if (size := len(batch) - _count_buffered_bytes(connection)) > MAX_RECORD_BYTES:
             with suppress(OSError):  # A kernel may lack the option.
-                _wait_for_bytes(connection, size)
+                _wait_for_bytes(connection, size, timeout_milliseconds)
         receive_into(connection, batch)
 
 
-def _wait_for_bytes(connection: socket.socket, size: int) -> None:
+def _wait_for_bytes(connection: socket.socket, size: int, timeout_milliseconds: int) -> None:
     poller = select.poll()
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
     poller.register(connection, select.POLLIN)
-    poller.poll(BATCH_TIMEOUT_MILLISECONDS)
+    poller.poll(timeout_milliseconds)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
 

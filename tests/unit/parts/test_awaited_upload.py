@@ -1,8 +1,10 @@
 """An upload that the job waits for replaces its slow holders, and is read back on arrival."""
 
 import asyncio
+import math
 import random
 import threading
+import time
 from contextlib import closing
 
 import pytest
@@ -10,7 +12,9 @@ import pytest
 from stepmark.errors import CorruptionError
 from stepmark.parts import awaited_sender
 from stepmark.parts.blocks import BlockView
+from stepmark.parts.coding import ErasureCode
 from stepmark.parts.object_check import check_object
+from stepmark.parts.streams import Stream
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.parts.upload import Uploader, _narrow_for_reserve
 from stepmark.protocol.agent import Holder, Placement
@@ -19,6 +23,8 @@ from stepmark.quorum.fragment_batches import create_batches, group_by_layout
 from stepmark.quorum.messages import ConfirmFragments
 from stepmark.quorum.record import ObjectKey
 from stepmark.storage import fragment_store
+from stepmark.transport.handshake import Credentials
+from tests.tls_files import create_tls_files
 from tests.unit.storage.fragment_cluster import (
     CREDENTIALS,
     GENERATION,
@@ -44,22 +50,16 @@ def release():
 
 
 @pytest.fixture
-def only_overloads(monkeypatch):
-    monkeypatch.setattr(awaited_sender, "MIN_STALL_SECONDS", 1e6)
-    monkeypatch.setattr(awaited_sender, "MIN_COMPARISON_SECONDS", 0.0)
-
-
-@pytest.fixture
 def no_replacements(monkeypatch):
     monkeypatch.setattr(awaited_sender, "MIN_STALL_SECONDS", 1e6)
-    monkeypatch.setattr(awaited_sender, "MIN_COMPARISON_SECONDS", 1e6)
+    monkeypatch.setattr(awaited_sender, "MIN_ESTIMATE_SECONDS", 1e6)
 
 
 def upload_data(storage, data=DATA, digest=None, borrowed_count=0, failure_timeout=60.0, **fields):
     """Store 3+2, with the other holders in reserve."""
     view, generation = BlockView(memoryview(data)), fields.get("generation", GENERATION)
     holders = tuple(fields.get("holders", storage.holders))
-    return Uploader(CREDENTIALS, JobConfig(failure_timeout=failure_timeout)).upload_object(
+    return Uploader(storage._credentials, JobConfig(failure_timeout=failure_timeout)).upload_object(
         view,
         ObjectKey(generation, 1, 0, "part"),
         digest or compute_digest(view),
@@ -77,14 +77,14 @@ def assert_intact(storage, stored):
 
 
 def intercept_write(server, stage, action):
-    """Call action at the stage: "begin", "data" (after the first MiB) or "sync"."""
+    """Call action at the stage: "begin", "data" (after 2 MiB) or "sync"."""
     write = server.store.write
 
     def write_with_action(fragment, size, begin, receive_into, receive_digest):
         buffers = []
 
         def receive(buffer):
-            if stage == "data" and len(buffers) == 1:
+            if stage == "data" and len(buffers) == 2:
                 action()
             buffers.append(receive_into(buffer))
 
@@ -112,6 +112,15 @@ def test_healthy_holders_receive_each_byte_once(storage, node_count):
     assert_intact(storage, stored)
 
 
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_other_transports_resume_a_send_into_a_full_socket(tmp_path, has_tls):
+    tls = create_tls_files(tmp_path / "tls") if has_tls else None
+    credentials = Credentials(CREDENTIALS.token, tls=tls, is_network_trusted=not has_tls)
+    with closing(FragmentCluster(tmp_path, 3, credentials)) as storage:
+        intercept_write(storage.servers[1], "data", lambda: time.sleep(0.3))
+        assert_intact(storage, upload_data(storage))
+
+
 @pytest.mark.parametrize("stage", ["begin", "data", "sync"])
 @pytest.mark.parametrize("node_id", [1, 5], ids=["data", "parity"])
 @pytest.mark.parametrize("lead_bytes", [0, 32 << 20])
@@ -121,25 +130,50 @@ def test_stalled_holder_is_replaced(storage, release, monkeypatch, stage, node_i
     intercept_write(storage.servers[node_id], stage, release.wait)
     find_stalled = awaited_sender.AwaitedSender._find_stalled_holder
 
-    def find_only_this_holder(sender, now):  # A loaded host stalls others too.
-        stream = find_stalled(sender, now)
-        return stream if stream and stream.holder.node_id == node_id else None
+    def find_only_this_holder(sender, streams):  # A loaded host stalls others too.
+        return find_stalled(sender, [s for s in streams if s.holder.node_id == node_id])
 
     monkeypatch.setattr(awaited_sender.AwaitedSender, "_find_stalled_holder", find_only_this_holder)
-    monkeypatch.setattr(awaited_sender, "MIN_COMPARISON_SECONDS", 1e6)
+    monkeypatch.setattr(awaited_sender, "MIN_ESTIMATE_SECONDS", 1e6)
     stored = upload_data(storage, failure_timeout=1e6)
     assert stored.holders[node_id - 1] in (6, 7)
     assert_intact(storage, stored)
 
 
-@pytest.mark.usefixtures("only_overloads")
 @pytest.mark.parametrize("node_id", [2, 4], ids=["data", "parity"])
-def test_holder_whose_own_upload_is_behind_is_replaced(storage, release, node_id):
-    storage.servers[node_id].gate.set_unsent_fraction(0.9)
+def test_holder_whose_own_upload_is_behind_is_replaced(storage, release, monkeypatch, node_id):
+    """The other holders have no upload. The sockets' buffers take less than half a fragment."""
+    monkeypatch.setattr(awaited_sender, "MIN_STALL_SECONDS", 1e6)
+    monkeypatch.setattr(awaited_sender, "MIN_ESTIMATE_SECONDS", 0.0)
+    storage.servers[node_id].gate.set_upload_seconds(10.0)
     intercept_write(storage.servers[node_id], "data", release.wait)
-    stored = upload_data(storage, failure_timeout=1e6)
+    stored = upload_data(storage, DATA * 4, failure_timeout=1e6)
     assert node_id not in stored.holders
     assert_intact(storage, stored)
+
+
+@pytest.mark.parametrize(
+    ("holder_seconds", "report_seconds", "spare_count", "expected_number"),
+    [
+        ((4.0, 4.0, 8.0, 9.0, 4.0), 1.0, 3, 3),
+        ((4.0, 4.0, 8.0, 6.0, 4.0), 1.0, 3, 2),
+        ((4.0, 4.0, 8.0, 6.0, 4.0), 1.0, 1, None),
+        ((4.0, 4.0, 4.0, math.inf, 4.0), 1.0, 1, 3),
+        ((4.0, 4.0, 8.0, 9.0, 4.0), 0.7, 3, None),
+        ((9.0, 9.0, 8.0, 9.0, 0.0), 3.0, 3, None),
+        ((0.1, 0.1, 0.1, 0.5, 0.1), 1.0, 3, None),
+    ],
+)
+def test_only_a_clear_outlier_counts_as_overloaded(
+    holder_seconds, report_seconds, spare_count, expected_number
+):
+    holder, code = Holder(1, "", None), ErasureCode(BlockView(memoryview(DATA)), 3, 2)
+    streams, spares = [Stream(number, holder) for number in range(5)], [holder] * spare_count
+    sender = awaited_sender.AwaitedSender(code, streams, spares, {}, print, Transfer(JOB_ID), 1.0)
+    for stream, seconds in zip(sender.streams, holder_seconds, strict=True):
+        stream.holder_seconds, stream.progress_time = seconds, sender._start_time + report_seconds
+    overloaded = sender._find_overloaded_holder(sender.streams)
+    assert (overloaded and overloaded.number) == expected_number
 
 
 def test_borrowed_node_does_not_replace_a_slow_holder(storage, release, monkeypatch):
@@ -149,7 +183,7 @@ def test_borrowed_node_does_not_replace_a_slow_holder(storage, release, monkeypa
 
 
 def test_slow_holder_is_kept_if_its_replacement_stalls(storage, release, monkeypatch):
-    monkeypatch.setattr(awaited_sender, "MIN_COMPARISON_SECONDS", 1e6)
+    monkeypatch.setattr(awaited_sender, "MIN_ESTIMATE_SECONDS", 1e6)
     has_replacement = threading.Event()
     intercept_write(storage.servers[1], "sync", has_replacement.wait)
     intercept_write(storage.servers[6], "begin", lambda: (has_replacement.set(), release.wait()))
@@ -211,7 +245,7 @@ def test_replacement_refuses_a_byte_that_changed_after_its_stripe_was_read(
         has_changed.set()
         release.wait()
 
-    def find_stream(sender, _now):
+    def find_stream(sender, _streams):
         streams = (s for s in sender.streams if s.holder.node_id == node_id and not s.is_replaced)
         return next(streams, None) if has_changed.is_set() else None
 
