@@ -2,10 +2,11 @@
 
 PYTHONPATH=CHECKOUT/src:CHECKOUT python commit_tail.py --machines 32 --parity 6 --slow 0.4,0.5
 
-Each machine is a network namespace with a fragment server and an uploader, in two processes. What it
-sends and what it receives share one rate, as they share the cores of a VM. With --slow-receivers
+Each machine is a network namespace with a fragment server and an uploader, in two processes. What
+it sends and what it receives share one rate, as they share the cores of a VM. With --slow-receivers
 only the received bytes are limited. Placements are the leader's. Nothing is written to a disk, and
-there is no coordinator, so the figures omit the read-back and the commit. See journal/commit-tail.md.
+there is no coordinator, so the figures omit the read-back and the commit.
+See journal/commit-tail.md.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import dataclasses
 import multiprocessing
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -55,15 +57,16 @@ def connect_machine(index, pid):
         ip link add ifb{index}x mtu 60000 up type ifb
         tc qdisc add dev v{index} clsact
         tc filter add dev v{index} egress {redirect}
-        nsenter -t {pid} -n sh -ec 'ip addr add 10.9.0.{index + 1}/24 dev eth0; ip link set lo up; ip link set eth0 up'
+        nsenter -t {pid} -n ip addr add 10.9.0.{index + 1}/24 dev eth0
+        nsenter -t {pid} -n ip link set eth0 up
+        nsenter -t {pid} -n ip link set lo up
     """)
     return f"tc filter add dev v{index} ingress {redirect}"
 
 
 def limit_machine(index, bytes_per_second):
-    run_commands(f"""
-        tc qdisc replace dev ifb{index}x root handle 1: tbf rate {int(bytes_per_second)}bps burst 1mb limit 8mb
-    """)
+    limits = f"rate {int(bytes_per_second)}bps burst 1mb limit 8mb"
+    run_commands(f"tc qdisc replace dev ifb{index}x root handle 1: tbf {limits}")
 
 
 def serve_fragments(index, directory, gate):
@@ -110,12 +113,11 @@ def log_replacements():
 
     def replace_and_log(sender, stream, spare, is_kept):
         seconds, fraction = time.monotonic() - sender._start_time, stream.sent_bytes / stream.size
-        fields = f"sent {fraction:.2f}, own upload {stream.holder_seconds:.1f} s, blocked {stream.blocked_seconds:.2f} s"
-        print(
-            f"  at {seconds:.1f} s: {stream.holder.name} to {spare.name}, {fields}, kept {is_kept}\n",
-            end="",
-            flush=True,
+        sys.stdout.write(
+            f"  at {seconds:.1f} s: {stream.holder.name} to {spare.name}, sent {fraction:.2f}, "
+            f"own upload {stream.holder_seconds:.1f} s, blocked {stream.blocked_seconds:.2f} s\n"
         )
+        sys.stdout.flush()
         replace_stream(sender, stream, spare, is_kept)
 
     AwaitedSender._replace_stream = replace_and_log
