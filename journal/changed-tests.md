@@ -796,3 +796,8 @@ These follow the simpler planner of [step-tail.md](step-tail.md), and have had n
 | `test_rank_leaves_a_slow_machine_at_the_first_measurement` | Weaker on purpose for a machine that is 1.5 times slower: it may keep its rank for 200 steps, not 10. Unchanged for one that is twice as slow. |
 | The tests of noise and of a held commit's cost | They run 4,000 steps instead of 420, because the shorter job would no longer move in any case |
 | `test_long_job_does_not_keep_returning_to_slow_machines` | Stricter: one batch instead of up to three |
+
+## Fragment repairs
+
+`test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded` allows 2,523 bytes instead of 2,501, because each of the record's objects has one more byte, `replaced_count`.
+The simulator's `Links` looks up a link's transfers in an index, with the same sums. Its storage nodes get the key that fences a write as an argument.

@@ -75,6 +75,8 @@ class Checker:
         self._running_commits: dict[int, ControlRecord] = {}
         """The last before the outcome. The workers may outlive that, and even a rollback."""
         self._contents: dict[ObjectKey, bytes] = {}
+        self._replacement_times: dict[StoredObject, float] = {}
+        """When an agent had stored the new fragments of each."""
         self._prepare_times: dict[tuple[int, int], float] = {}
         self._loss_times: dict[tuple[int, FragmentId], float] = {}
         self._removal_times: dict[tuple[int, FragmentId], float] = {}
@@ -140,6 +142,9 @@ class Checker:
     def observe_stored(self, stored: StoredObject) -> None:
         self.stored[stored.key] = stored
         self._prepare_times[stored.key[:2]] = self._loop.now
+
+    def observe_replacement(self, stored: StoredObject) -> None:
+        self._replacement_times[stored] = self._loop.now
 
     def observe_upload_end(self, at_start: object, at_end: object) -> None:
         is_same = self._get_written_content(at_start) is self._get_written_content(at_end)
@@ -251,6 +256,8 @@ class Checker:
             self._check_redundancy(objects[key], key[:2])
         self.manifests.observe_commit(record, objects)
         if self.newest is None or record.version > self.newest.version:
+            for key in objects.keys() & self.live_objects.keys() if self._replacement_times else ():
+                self._check_replacement(self.live_objects[key], objects[key])
             self.newest, self.live_objects = record, objects
             is_intact = self._collected_keys.isdisjoint(objects)
             require(is_intact, "collection", f"{record.version} names a collected object")
@@ -365,6 +372,19 @@ class Checker:
                 raise Violation("durable", f"{fragment} was missing before it was proposed")
         is_equal = job.compute_digest(self._contents[stored.key]) == stored.digest
         require(is_equal, "durable", f"{stored.key} does not match its digest")
+
+    def _check_replacement(self, before: StoredObject, after: StoredObject) -> None:
+        """Each new holder must have read its fragment back since it was written."""
+        if before == after:
+            return
+        require(after in self._replacement_times, "durable", f"no agent has stored {after}")
+        is_distinct = len(set(after.holders)) == len(before.holders)
+        require(is_distinct, "durable", f"{after} has fewer holders than {before}")
+        for fragment, node_id in set(after.list_fragments()).difference(before.list_fragments()):
+            if (node_id, fragment) not in self.write_times:
+                raise Violation("durable", f"{fragment} was never synced on its new holder")
+            if self._loss_times.get((node_id, fragment), math.inf) < self._replacement_times[after]:
+                raise Violation("durable", f"{fragment} was damaged before its read-back")
 
     def _check_checkpoint(self, checkpoint: Checkpoint, reference: job.ReferenceRun) -> None:
         step, part_count = checkpoint.step, len(checkpoint.parts)

@@ -1,6 +1,6 @@
 """The bandwidth of the hosts' links, which concurrent transfers share."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
@@ -39,7 +39,9 @@ class Links:
         self.progress_times: dict[str, float] = {}
         """When each kind of task last moved a byte."""
         self._loop = loop
-        self._transfers: list[_Transfer] = []
+        self._transfers: dict[_Transfer, None] = {}
+        self._loads: dict[tuple[Host, str], dict[_Transfer, float]] = defaultdict(dict)
+        """Those of _transfers, by link."""
 
     def get_rate(self, host: Host) -> float:
         return self.rates.get(host, self.bytes_per_second)
@@ -61,18 +63,34 @@ class Links:
         while fraction < 1 and transfer.loads:
             transfer.tick_time = now = self._loop.now
             # A transfer stops ticking if its process is killed or paused.
-            others = [t for t in self._transfers if t.tick_time >= now - 1.5 * TICK_SECONDS]
-            self._transfers = list(dict.fromkeys((*others, transfer)))
+            min_time = now - 1.5 * TICK_SECONDS
+            for stopped in [other for other in self._transfers if other.tick_time < min_time]:
+                self._remove_transfer(stopped)
+            self._add_transfer(transfer)
             seconds = max(map(self._compute_seconds, transfer.loads.items()))
             seconds = max(seconds, total_bytes / limit) if (limit := get_limit()) else seconds
             delay = min(TICK_SECONDS, (1 - fraction) * seconds)
             fraction = 1.0 if delay < TICK_SECONDS else min(1.0, fraction + delay / seconds)
             self.progress_times[task] = now
             yield delay, fraction
-        self._transfers = [other for other in self._transfers if other is not transfer]
+        self._remove_transfer(transfer)
+
+    def _add_transfer(self, transfer: _Transfer) -> None:
+        if transfer not in self._transfers:
+            self._transfers[transfer] = None
+            for link, size in transfer.loads.items():
+                self._loads[link][transfer] = size
+
+    def _remove_transfer(self, transfer: _Transfer) -> None:
+        if transfer in self._transfers:
+            del self._transfers[transfer]
+            for link in transfer.loads:
+                del self._loads[link][transfer]
 
     def _compute_seconds(self, load: tuple[tuple[Host, str], float]) -> float:
         """Return how long the load would take if all transfers of its link had started together."""
         link, size = load
-        shared_bytes = sum(min(size, other.loads.get(link, 0.0)) for other in self._transfers)
+        shared_bytes = sum(
+            [size if size < other else other for other in self._loads[link].values()]
+        )
         return shared_bytes / self.get_rate(link[0])

@@ -6,7 +6,7 @@ from stepmark.protocol.actions import Publish, Reply
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.fragment_batches import expand_batches
 from stepmark.quorum.messages import ConfirmFragments, ManifestContents, StorageDirective
-from stepmark.quorum.record import FragmentId
+from stepmark.quorum.record import FragmentId, ObjectKey
 from stepmark.storage.machine import (
     ApplyCommit,
     CreateBackup,
@@ -106,7 +106,9 @@ class StorageNode(Node):
             elif check_data:
                 self.machine.set_readable(fragment, True)
 
-    def write_fragment(self, fragment: FragmentId, content: bytes) -> str | None:
+    def write_fragment(
+        self, fragment: FragmentId, content: bytes, fenced_key: ObjectKey
+    ) -> str | None:
         """Sync an admitted fragment. Return the reason for a refusal, or None to acknowledge."""
         if self.disk.is_hung:
             return "timeout"
@@ -118,11 +120,11 @@ class StorageNode(Node):
         self.cluster.checker.observe_fragment(self.disk, fragment, content)
         if self.disk.corrupts_writes:
             self.cluster.corrupt_fragments(self.disk, [fragment])
-        if refusal := self.machine.add_fragment(fragment):
+        if refusal := self.machine.add_fragment(fragment, fenced_key):
             return refusal.reason
         accepted = self.cluster.checker.synced.get(self.disk.state.accepted)
-        if not (accepted and fragment.key[:2] in accepted.index.open_rewrites):
-            self.cluster.checker.observe_access(self.disk, fragment.key.generation)
+        if not (accepted and fenced_key[:2] in accepted.index.open_rewrites):
+            self.cluster.checker.observe_access(self.disk, fenced_key.generation)
         return None
 
     def read_fragment(self, job_id: int, generation: int, fragment: FragmentId) -> bytes | str:

@@ -5,6 +5,7 @@ import pytest
 from stepmark.coordinator.checkpoint.upload_mode import UploadModes
 from stepmark.protocol.control import Command
 from tests.simulation.scenario_steps import find_agent, start_cluster
+from tests.simulation.test_reclaim_scenarios import start_fleet
 
 GATED_SECONDS = 200.0
 
@@ -38,6 +39,22 @@ def test_requested_snapshot_ends_the_gating_of_the_previous_one(monkeypatch):
     assert agent.machine.directive.permit.gated_seconds == GATED_SECONDS
     cluster.run_until(lambda: not agent.machine.directive.permit.gated_seconds)
     assert agent.machine.directive.permit.attempt == attempt
+
+
+@pytest.mark.parametrize(("loss_count", "gated_seconds"), [(1, GATED_SECONDS), (2, 0)])
+def test_checkpoint_that_replaces_repairs_is_gated_unless_data_is_at_risk(
+    monkeypatch, loss_count, gated_seconds
+):
+    """The parity is 3, and no idle agent remains for the parts of the 11 ranks."""
+    monkeypatch.setattr(UploadModes, "choose_gated_seconds", lambda *_: GATED_SECONDS)
+    cluster = start_fleet(13, 11, options={"trial_restore_seconds": None})
+    cluster.run_for(3.0)
+    idle = [a.host for a in cluster.list_nodes("agent") if not a.machine.directive.assignment]
+    for host in idle[:loss_count]:
+        cluster.lose_host(host)
+    agent = find_agent(cluster, 0)
+    cluster.run_until(lambda: agent.machine.buffers.running_upload)
+    assert agent.machine.directive.permit.gated_seconds == gated_seconds
 
 
 @pytest.mark.parametrize("action", ["checkpoint", "stop", "drain"])

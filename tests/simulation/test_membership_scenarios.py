@@ -181,7 +181,7 @@ def test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded()
         total_counts.append(count_reachable_objects(machine))
         fragment_counts += (len(host.disk.fragments) for host in cluster.list_hosts("storage"))
     assert sum(segment.size for segment in checker.newest.outputs[0]) > 12_000
-    assert checker.max_record_bytes < 2502
+    assert checker.max_record_bytes < 2524
     assert len(checker.newest.diagnostics.timeline) < 8000
     assert max(fragment_counts) < 30
     # A sample during a compaction has about 90 more objects than one just after it.

@@ -167,11 +167,11 @@ def test_objects_are_widened_if_no_checkpoint_fits_after_a_node_has_returned(
     monkeypatch.setattr(tolerance, "MINIMUM_FRAGMENT_BYTES", 1)
     write_fragment = StorageNode.write_fragment
 
-    def write_within_capacity(node, fragment, content):
+    def write_within_capacity(node, fragment, content, fenced_key):
         """Three checkpoints of 3+2 take 3 parts' size on each disk, and two of 2+2 take 3 too."""
         parts = [f for f in (*node.disk.fragments, fragment) if f.key.kind == "part"]
         node.disk.is_full = sum(1 / each.data_count for each in parts) > 3.5
-        error = write_fragment(node, fragment, content)
+        error = write_fragment(node, fragment, content, fenced_key)
         node.disk.is_full = False
         return error
 

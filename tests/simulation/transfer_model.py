@@ -19,7 +19,15 @@ from stepmark.parts.blocks import (
     find_changed_blocks,
 )
 from stepmark.parts.units import sample_digests
-from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResult, Seal, Upload
+from stepmark.protocol.agent import (
+    Holder,
+    Placement,
+    PreparedPart,
+    Rewrite,
+    RewriteResult,
+    Seal,
+    Upload,
+)
 from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, Share, StoredObject
 from tests.simulation import sharing_model
 from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest, split_units
@@ -52,6 +60,7 @@ class Transfers:
         self._slow_blocks: dict[bytes, bytes] = {}
         """The first block of each base that a delta may refer to, by the base's digest."""
         self._share_bases: dict[bytes, bytes] = {}
+        self._rewrite: Rewrite | None = None
 
     def start_task(self, task: str) -> None:
         self.cancelled.discard(task)
@@ -139,12 +148,51 @@ class Transfers:
             yield 0.1
         if disk and disk.is_full:
             return RewriteResult(rewrite.key, None, "No space left on device")
+        self._rewrite = rewrite
         try:
+            if rewrite.replacement:
+                return RewriteResult(rewrite.key, (yield from self._replace_fragments(rewrite)))
             data = yield from self.download_sources(rewrite, "rewrite")
             stored = yield from self._store_object("rewrite", data, rewrite.key, action.placement)
         except TransferFailed as error:
             return RewriteResult(rewrite.key, None, str(error))
         return RewriteResult(rewrite.key, stored)
+
+    def _replace_fragments(self, rewrite: Rewrite) -> Iterator[float]:
+        stored, replacement = rewrite.sources[0], rewrite.replacement
+        targets, holders, data = list(replacement.targets), {}, None
+        fragments = stored.list_fragments()
+
+        def store_fragments(numbers: list[int]) -> Iterator[float]:
+            while numbers:
+                if len(targets) < len(numbers):
+                    raise TransferFailed("too few storage nodes accept fragments")
+                streams = [(fragments[number][0], targets.pop(0)) for number in numbers]
+                numbers = yield from self._send_fragments("rewrite", data, streams, rewrite.key)
+                holders.update((f.number, h.node_id) for f, h in streams if f.number not in numbers)
+
+        for number in replacement.numbers if replacement.may_copy else ():
+            if not isinstance(data := (yield from self._read_fragment(stored, number)), bytes):
+                break
+            yield from store_fragments([number])
+        if numbers := [number for number in replacement.numbers if number not in holders]:
+            data = yield from self._download_object("rewrite", stored)
+            yield from store_fragments(numbers)
+        stored = stored.replace_holders(holders)
+        self._cluster.checker.observe_replacement(stored)
+        return stored
+
+    def _read_fragment(self, stored: StoredObject, number: int) -> Iterator[float]:
+        fragment, node_id = stored.list_fragments()[number]
+        if self._cluster.links and (node := self._connect_holder(self._holders[node_id])):
+            size = get_transfer_bytes(stored.key, stored.size) / stored.data_count
+            yield from self._move_bytes("rewrite", [(node.host, self._agent.host, size)])
+        yield self._draw_seconds(0.02)
+        directive, node = (
+            self._agent.machine.directive,
+            self._connect_holder(self._holders[node_id]),
+        )
+        return node and node.read_fragment(directive.job_id, directive.read_generation, fragment)
 
     def download_sources(self, work, task: str = "archive") -> Iterator[float]:
         data = b""
@@ -245,7 +293,7 @@ class Transfers:
             unsent = list(range(len(chosen)))
             while unsent:
                 streams = [(FragmentId(key, data_count, n), chosen[n]) for n in unsent]
-                unsent = yield from self._send_fragments(task, data, streams)
+                unsent = yield from self._send_fragments(task, data, streams, key)
                 for number in unsent:
                     nodes.remove(chosen[number])
                 spares = [node for node in nodes if node not in chosen]
@@ -261,7 +309,7 @@ class Transfers:
         raise TransferFailed(f"fewer than {parity_count + 1} storage nodes accept fragments")
 
     def _send_fragments(
-        self, task: str, data: bytes, streams: list[tuple[FragmentId, Holder]]
+        self, task: str, data: bytes, streams: list[tuple[FragmentId, Holder]], key: ObjectKey
     ) -> Iterator[float]:
         """Return the numbers of the fragments that were not acknowledged."""
         if task in self.cancelled:
@@ -270,7 +318,7 @@ class Transfers:
         for fragment, holder in streams:
             if (node := self._connect_holder(holder)) is None:
                 errors[fragment.number] = "timeout"
-            elif refusal := node.machine.check_write(job_id, fragment.key):
+            elif refusal := node.machine.check_write(job_id, key):
                 errors[fragment.number] = refusal.reason
             else:
                 admitted.append((fragment, holder, node))
@@ -281,7 +329,7 @@ class Transfers:
         yield self.upload_seconds * (0.5 + self._cluster.rng.random())
         for fragment, holder, node in admitted:
             is_connected = self._connect_holder(holder) is node
-            if error := node.write_fragment(fragment, data) if is_connected else "timeout":
+            if error := node.write_fragment(fragment, data, key) if is_connected else "timeout":
                 errors[fragment.number] = error
         if "fenced" in errors.values():
             raise TransferFailed("fenced")
@@ -298,9 +346,13 @@ class Transfers:
             permit = machine.directive.permit
             is_held = task == "upload" and permit and permit.hold
             is_paced = task in ("upload", "rewrite") and not machine.directive.has_deadline
-            return (
+            limit = (
                 self._cluster.config.upload_bytes_per_second if is_paced and not is_held else None
             )
+            if is_paced and task == "rewrite" and (rate := self._rewrite.bytes_per_second):
+                rate *= total_bytes / self._rewrite.sources[0].size  # As if no rank ever waited.
+                return min(rate, limit or rate)
+            return limit
 
         for delay, fraction in self._cluster.links.run_transfer(task, flows, get_limit):
             yield delay

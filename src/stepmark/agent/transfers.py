@@ -32,7 +32,8 @@ from stepmark.parts.blocks import (
     compute_digests_in_threads,
 )
 from stepmark.parts.download import download_object, download_part, get_buffer_size, matches_digest
-from stepmark.parts.fragment_source import RemoteFragmentSource
+from stepmark.parts.fragment_repair import replace_fragments
+from stepmark.parts.fragment_source import FragmentSource, PacedFragmentSource, RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.transfer import Gating, Transfer, TransferError
@@ -48,6 +49,8 @@ from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import AgentDirective, Rewrite, RewriteResult, Seal, Snapshot, Upload
 from stepmark.protocol.archive import ArchiveResult, CopyObject
 from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.gate import Gate
+from stepmark.quorum.record import StoredObject
 
 KNOWN_BASE_COUNT = 4
 """The two bases that checkpoints alternate between, and those of aborted attempts."""
@@ -59,6 +62,15 @@ def create_transfer(
     directive: AgentDirective, bytes_per_second: float | None, gating: Gating | None = None
 ) -> Transfer:
     return Transfer(directive.job_id, None if directive.has_deadline else bytes_per_second, gating)
+
+
+def _limit_write_rate(rewrite: Rewrite, transfer: Transfer) -> None:
+    """The fragments take as long as the object at rewrite's rate, unless their receivers wait."""
+    if rate := rewrite.bytes_per_second:
+        source, replacement = rewrite.sources[0], rewrite.replacement
+        rate *= len(replacement.numbers if replacement else source.holders) / source.data_count
+        transfer.bytes_per_second = min(rate, transfer.bytes_per_second or rate)
+        transfer.gating = transfer.gating or Gating(Gate(), 0.0)
 
 
 class Transfers:
@@ -186,6 +198,9 @@ class Transfers:
         lower_thread_priority()
         key, view = action.rewrite.key, None
         try:
+            _limit_write_rate(action.rewrite, transfer)
+            if action.rewrite.replacement:
+                return RewriteResult(key, self._replace_fragments(action.rewrite, transfer))
             view, digest = self._spool_sources(action.rewrite, transfer)
             stored = self._rewrite_uploader.upload_object(
                 view, key, digest, action.placement, transfer
@@ -232,6 +247,25 @@ class Transfers:
         others = [known for known in self._known_bases if known.keys() != bases.keys()]
         self._known_bases = [*others, bases][-KNOWN_BASE_COUNT:]
 
+    def _replace_fragments(self, rewrite: Rewrite, transfer: Transfer) -> StoredObject:
+        assert rewrite.replacement
+        transfer.repair_key, spool = rewrite.key, Spool(self._data_dir)
+        return replace_fragments(
+            rewrite.sources[0],
+            rewrite.replacement,
+            self._create_paced_source(rewrite, len(rewrite.replacement.numbers)),
+            self._rewrite_uploader,
+            transfer,
+            lambda size: SpoolView(spool, spool.allocate_buffer(size + 1)[:size]),
+            lambda: self._spool_sources(rewrite, transfer)[0],
+        )
+
+    def _create_paced_source(self, rewrite: Rewrite, serial_count: int = 1) -> FragmentSource:
+        """serial_count fragments, one after another, take as long as the object at its rate."""
+        rate = rewrite.bytes_per_second
+        rate = rate and rate * serial_count / rewrite.sources[0].data_count
+        return PacedFragmentSource(self.source, rate)
+
     def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> tuple[BlockView, bytes]:
         """Concatenate the sources in a temporary file. Return it with the digest it must have."""
 
@@ -249,7 +283,9 @@ class Transfers:
                     rewrite.archive_url, source, view, rewrite.output_offset, report_progress
                 )
                 return view, source.digest
-            digests = download_object(self.source, source, view, transfer, spool)
+            digests = download_object(
+                self._create_paced_source(rewrite), source, view, transfer, spool
+            )
             if rewrite.sizes == (source.size,):
                 return view, source.digest
             for data in view.iterate_verified(0, size, digests):

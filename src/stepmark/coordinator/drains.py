@@ -13,6 +13,8 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.repair_plan import RepairPlan
+from stepmark.coordinator.checkpoint.retention import find_retiring_steps
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.scheduling.requirements import list_refusals
@@ -118,17 +120,19 @@ class Drains:
         busy_agents: Collection[int],
         uploading_attempts: Collection[int],
         are_voters_changing: bool,
+        repairs: RepairPlan,
     ) -> ControlRecord:
         """Add the new drains, mark the complete ones, and drop those that have expired.
 
         busy_agents have a rank or a rewrite. The caller must propose the result.
+        Of the checkpoints that the next commit retires, a forced drain needs only objects at risk.
         """
         if not (self.plan.drains or record.membership.drains):
             return record
         completed = []
         is_uploading = any(attempt < self._first_attempt for attempt in uploading_attempts)
         if not (is_uploading or are_voters_changing or record.membership.next_voters):
-            completed = self._list_idle_drains(record, storage, busy_agents)
+            completed = self._list_idle_drains(record, storage, busy_agents, repairs)
         for drain in completed:
             self.drained_nodes |= self._list_node_ids(record, drain)
         generation = record.version.generation
@@ -344,7 +348,11 @@ class Drains:
         ]
 
     def _list_idle_drains(
-        self, record: ControlRecord, storage: StorageMap, busy_agents: Collection[int]
+        self,
+        record: ControlRecord,
+        storage: StorageMap,
+        busy_agents: Collection[int],
+        repairs: RepairPlan,
     ) -> list[Drain]:
         """Return the pending drains of the machines that the job no longer depends on.
 
@@ -363,7 +371,11 @@ class Drains:
             for info in _list_processes(self._context)
             if info.process_id in busy_processes or info.process_id not in self.plan.process_ids
         }
-        needed = list_needed_nodes(record, storage)
+        needed = needed_after_notice = list_needed_nodes(record, storage)
+        if steps := repairs.deferred_steps & find_retiring_steps(record):  # This write may pin one.
+            kept = tuple(c for c in record.checkpoints if c.step not in steps)
+            needed_after_notice = list_needed_nodes(record.replace_index(checkpoints=kept), storage)
+            needed_after_notice |= repairs.deferred_holders
         remaining = {
             node
             for node, report in self._registry.storage.items()
@@ -374,7 +386,9 @@ class Drains:
             drain
             for drain in pending
             if drain.machine not in busy
-            and needed.isdisjoint(self._list_node_ids(record, drain))
+            and self._list_node_ids(record, drain).isdisjoint(
+                needed_after_notice if drain.is_forced else needed
+            )
             and ((drain.is_forced and may_keep_vote) or not self._has_vote(record, drain))
         ]
 

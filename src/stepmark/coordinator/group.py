@@ -202,9 +202,18 @@ class RankGroup:
         return {stored.key for share in shares for stored in share.list_objects()}
 
     def advance_checkpoints(
-        self, now: float, record: ControlRecord, can_store: bool, due: bool, hold: bool
+        self,
+        now: float,
+        record: ControlRecord,
+        can_store: bool,
+        due: bool,
+        hold: bool,
+        may_gate: bool,
     ) -> None:
-        """due and hold are an operator's requests, which take priority over the trial restore."""
+        """due and hold are an operator's requests, which take priority over the trial restore.
+
+        With may_gate, nothing waits for the checkpoint that is due.
+        """
         checkpoints, trial, reports = self.checkpoints, self.trial, self.reports
         is_held = checkpoints.is_held(reports)
         exceptional = self.list_exceptional_reports()
@@ -246,7 +255,7 @@ class RankGroup:
             may_commit=not is_trial,
             is_local_due=is_local_due,
             # The trial repeats every step since its checkpoint's snapshot.
-            is_awaited=due or (is_trial_due and not checkpoints.has_snapshot()),
+            is_awaited=(due and not may_gate) or (is_trial_due and not checkpoints.has_snapshot()),
         )
 
     def _is_at_milestone(self, report: AgentReport) -> bool:

@@ -237,7 +237,15 @@ class Leader:
             return  # The generation ends in this tick, and a new plan would delay the election.
         # No repair waits for a node that has left after a notice, or while another one has one.
         absent = frozenset() if plan.has_deadline else absent - self.drains.list_reclaimed(record)
-        self.rewrites.plan_tasks(record, self.storage, absent)
+        self.rewrites.plan_tasks(record, self.storage, absent, self._expects_commit())
+
+    def _expects_commit(self) -> bool:
+        """Whether the ranks run or can start, and their last attempt has not been aborted."""
+        if self._outcome or self.record.outcome:
+            return False
+        if self.group:
+            return not self.group.checkpoints.last_error
+        return len(self._context.registry.agents) >= self.record.world_size
 
     def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
@@ -307,7 +315,10 @@ class Leader:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
             due |= record.needs_resharding()  # Until then, each recovery reads the old parts.
-            due |= self.repair_policy.needs_checkpoint and self.rewrites.plan.weak_newest_count > 0
+            plan = self.rewrites.plan
+            is_repair_due = self.repair_policy.needs_checkpoint and plan.weak_newest_count > 0
+            may_gate = is_repair_due and not (due or plan.is_newest_at_risk)
+            due |= is_repair_due
             self.moves.plan_batch(now, record, group, self.draining)
             hold = self._must_stop or is_moving or self.moves.needs_hold
             if any(map(self.drains.is_waiting_for_attempt, group.checkpoints.list_open_attempts())):
@@ -320,7 +331,7 @@ class Leader:
             # Another attempt would take the space that the wider objects need.
             is_widening = self.rewrites.plan.is_widening and self.rewrites.is_moving_data
             can_store = self.storage.can_store() and not is_widening
-            group.advance_checkpoints(now, record, can_store, due, hold)
+            group.advance_checkpoints(now, record, can_store, due, hold, may_gate)
         return LeaderDecision.CONTINUE
 
     def _has_stale_resharding(self, group: RankGroup) -> bool:
@@ -444,6 +455,7 @@ class Leader:
         limits = self.repair_policy.choose_limits(
             now,
             self.rewrites.plan,
+            record.get_newest_checkpoint(),
             drains,
             self.group,
             self._list_spares,

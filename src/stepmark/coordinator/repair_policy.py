@@ -15,6 +15,7 @@ from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.scheduling.spares import list_faulty_machines
+from stepmark.quorum.record import Checkpoint
 
 MIN_PARALLEL_REWRITES = 2
 """So many objects are rewritten in place of a new checkpoint, also without spares."""
@@ -39,6 +40,7 @@ class RepairPolicy:
         self,
         now: float,
         plan: RepairPlan,
+        newest: Checkpoint | None,
         drains: DrainPlan,
         group: RankGroup | None,
         list_spares: Callable[[], list[int]],
@@ -67,6 +69,8 @@ class RepairPolicy:
             idle, ranks = idle + ranks, []
         is_throttled = is_stepping and not (drains.has_deadline or plan.import_count)
         limits = RewriteLimits(idle, ranks, is_throttled=is_throttled)
+        if is_throttled and not self.needs_checkpoint:
+            limits = limits._replace(bytes_per_second=self._compute_paced_rate(newest))
         is_overdue = now - (self._damage_time or now) >= self._context.config.failure_timeout
         if (is_overdue or not is_stepping) and not drains.has_deadline:
             limits = limits._replace(rank_priority=Priority.NEWEST)
@@ -88,6 +92,11 @@ class RepairPolicy:
         self.is_yielding = limits.start_priority <= Priority.OUTPUT
         return limits
 
+    def _compute_paced_rate(self, newest: Checkpoint | None) -> float | None:
+        """The read and the write of the largest part together take as long as the last commit."""
+        seconds = self._context.measurements.costs.latency_seconds
+        return 2 * newest.max_part_size / seconds if newest and seconds else None
+
     def _list_idle_agents(
         self,
         drains: DrainPlan,
@@ -106,7 +115,9 @@ class RepairPolicy:
         agents = list_spares() + (others or repair_agents)
         if drains.has_deadline:
             leaving = drains.process_ids.difference(group.assignments if group else ())
-            agents += sorted(filter(registry.find_agent, leaving))
+            drained = {drain.machine for drain in drains.drains if drain.is_complete}
+            reports = filter(None, map(registry.find_agent, sorted(leaving)))
+            agents += [r.info.process_id for r in reports if r.info.machine not in drained]
         busy = adoption.rewrites if adoption and not has_ended else ()
         return [key for key in agents if key not in busy]
 

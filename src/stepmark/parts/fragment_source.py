@@ -75,8 +75,11 @@ class RemoteFragmentSource:
         """Like acquire_connection, for a machine that holds no fragment."""
         return self._pool.acquire_connection(address, self.timeout_seconds)
 
-    def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
-        return self._send_request(ReadFragment(self.job_id, self.generation, fragment), node_id)
+    def open(
+        self, fragment: FragmentId, node_id: int, bytes_per_second: float | None = None
+    ) -> AbstractContextManager[OpenFragment]:
+        request = ReadFragment(self.job_id, self.generation, fragment, bytes_per_second)
+        return self._send_request(request, node_id)
 
     def open_range(
         self, fragment: FragmentId, node_id: int, offset: int, size: int, as_digests: bool
@@ -108,3 +111,22 @@ class RemoteFragmentSource:
         if address := self._holders[node_id].address:
             return address
         raise ConnectionError("node is unreachable")
+
+
+class PacedFragmentSource:
+    """Each read has the rate of ReadFragment.bytes_per_second."""
+
+    def __init__(self, source: RemoteFragmentSource, bytes_per_second: float | None) -> None:
+        self._source, self._bytes_per_second = source, bytes_per_second
+
+    def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
+        return self._source.open(fragment, node_id, self._bytes_per_second)
+
+    def is_reachable(self, node_id: int) -> bool:
+        return self._source.is_reachable(node_id)
+
+    def get_name(self, node_id: int) -> str:
+        return self._source.get_name(node_id)
+
+    def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
+        self._source.report_corruption(fragment, node_id)

@@ -13,7 +13,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from stepmark.protocol.agent import Holder
-from stepmark.quorum.record import FragmentId, StoredObject
+from stepmark.quorum.record import FragmentId, ObjectKey, StoredObject
 
 CREDIT_BYTES = 512 << 10
 MIN_WINDOW_SIZE = 3
@@ -35,6 +35,12 @@ class WriteFragment(Struct, frozen=True, tag=True):
     is_gated: bool = False
     is_awaited: bool = False
     """The job waits for the commit, so the node reads the fragment back at once."""
+    repair_key: ObjectKey | None = None
+    """Of the rewrite that replaces a fragment of an older object."""
+
+    @property
+    def fenced_key(self) -> ObjectKey:
+        return self.repair_key or self.fragment.key
 
 
 class UploadProgress(Struct, frozen=True, tag=True):
@@ -61,6 +67,8 @@ class ReadFragment(Struct, frozen=True, tag=True):
     generation: int | None
     """None for a reader of committed data, which belongs to no generation."""
     fragment: FragmentId
+    bytes_per_second: float | None = None
+    """The node sends faster only while its ranks wait."""
 
 
 class ReadRange(Struct, frozen=True, tag=True):

@@ -4,6 +4,7 @@ import threading
 from dataclasses import dataclass, field
 
 from stepmark.protocol.gate import Gate
+from stepmark.quorum.record import ObjectKey
 
 
 class TransferError(Exception):
@@ -45,6 +46,8 @@ class Transfer:
     """Of total_bytes, those sent while both ends waited."""
     planned_bytes: int = 0
     """Of the fragments whose upload has started."""
+    repair_key: ObjectKey | None = None
+    """See WriteFragment."""
 
     def get_sent_fraction(self) -> float:
         return min(1.0, self.total_bytes / self.planned_bytes) if self.planned_bytes else 0.0

@@ -3,6 +3,7 @@
 import socket
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
@@ -66,8 +67,9 @@ class Uploader:
         while (data_count := choose_data_count(view.size, len(nodes), parity_count, maximum)) >= 1:
             code = ErasureCode(view, data_count, parity_count)
             stored = StoredObject(key, view.size, digest, data_count, holders=())
+            numbers = range(data_count + parity_count)
             if holders := self._place_fragments(
-                code, stored, placement, nodes, failed_streams, transfer
+                code, stored, numbers, placement, nodes, failed_streams, transfer
             ):
                 self._timeout = max(self._config.failure_timeout, self._timeout * 0.9)
                 self._connect_timeout = self._config.failure_timeout
@@ -80,6 +82,29 @@ class Uploader:
         raise TransferError(
             f"fewer than {parity_count + 1} storage nodes accept fragments: {'; '.join(errors)}"
         )
+
+    def upload_fragments(
+        self,
+        code: ErasureCode,
+        stored: StoredObject,
+        numbers: Sequence[int],
+        nodes: list[Holder],
+        transfer: Transfer,
+    ) -> dict[int, int]:
+        """Store only these fragments, and return their holders by number. Raises as upload_object.
+
+        stored.digest is that of code.view. Removes the holders and the failed nodes from nodes.
+        """
+        failed_streams: list[Stream] = []
+        placement = Placement(tuple(nodes), code.parity_count)
+        holders = len(nodes) >= len(numbers) and self._place_fragments(
+            code, stored, numbers, placement, nodes, failed_streams, transfer
+        )
+        if not holders:
+            errors = "; ".join(f"{stream.holder.name}: {stream.error}" for stream in failed_streams)
+            raise TransferError(f"too few storage nodes accept fragments: {errors}")
+        nodes[:] = [node for node in nodes if node.node_id not in holders]
+        return dict(zip(numbers, holders, strict=True))
 
     def _double_timeout(self, timeout_seconds: float) -> float:
         return min(2 * timeout_seconds, 64 * self._config.failure_timeout)
@@ -96,17 +121,18 @@ class Uploader:
         self,
         code: ErasureCode,
         stored: StoredObject,
+        numbers: Sequence[int],
         placement: Placement,
         nodes: list[Holder],
         failed_streams: list[Stream],
         transfer: Transfer,
     ) -> tuple[int, ...] | None:
         """Return the holders, or None if the code is too wide. Removes failed nodes from nodes."""
-        width = code.data_count + code.parity_count
+        width = len(numbers)
         # The local node gets the last parity fragment: if this machine is lost, its
         # replacement reads only data fragments and decodes nothing.
         chosen = sorted(nodes[:width], key=lambda node: node.node_id == placement.local_node_id)
-        streams = [Stream(number, holder) for number, holder in enumerate(chosen)]
+        streams = [Stream(number, holder) for number, holder in zip(numbers, chosen, strict=True)]
         while streams:
             may_drop_node = len(nodes) > code.parity_count + 1
             spares = [node for node in nodes if node not in chosen]
@@ -138,7 +164,7 @@ class Uploader:
                 return None
             streams = [Stream(s.number, spare) for s, spare in zip(failed, spares, strict=False)]
             for stream in streams:
-                chosen[stream.number] = stream.holder
+                chosen[numbers.index(stream.number)] = stream.holder
         return tuple(holder.node_id for holder in chosen)
 
     def _send_fragments(
@@ -276,7 +302,9 @@ def _create_request(
         FragmentId(stored.key, stored.data_count, number),
         code.get_fragment_size(number),
     )
-    return WriteFragment(transfer.job_id, fragment, size, is_gated, transfer.is_awaited)
+    return WriteFragment(
+        transfer.job_id, fragment, size, is_gated, transfer.is_awaited, transfer.repair_key
+    )
 
 
 def _narrow_for_reserve(size: int, placement: Placement) -> int:

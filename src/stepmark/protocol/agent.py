@@ -160,6 +160,14 @@ class LocalSnapshot(Struct, frozen=True, array_like=True, gc=False):
     work_seconds: float
 
 
+class FragmentReplacement(Struct, frozen=True, array_like=True):
+    numbers: tuple[int, ...]
+    targets: tuple[Holder, ...]
+    """In order of preference. Each may take one of the fragments."""
+    may_copy: bool
+    """Their holders can still send them, in fewer bytes than the object has."""
+
+
 class Rewrite(Struct, frozen=True, array_like=True):
     """Store the concatenation of the sources' first `sizes` bytes as a new object."""
 
@@ -170,6 +178,10 @@ class Rewrite(Struct, frozen=True, array_like=True):
     archive_url: str | None
     output_offset: int = 0
     """Of an output segment that is imported."""
+    replacement: FragmentReplacement | None = None
+    """If set, the source keeps its key and its other fragments. `key` then only fences writes."""
+    bytes_per_second: float | None = None
+    """Of the object. Its holders exceed this rate only while their ranks wait."""
 
 
 class ArchiveTask(Struct, frozen=True):

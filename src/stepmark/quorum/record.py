@@ -6,6 +6,7 @@ Invariants:
 - The record names every live object, through its catalog in the replicated form.
 - An object that a committed record has retired is never named again, so it may be deleted at any
   later time, unless `archive.source_keys` or `index.restoring_keys` lists it.
+- No fragment of a live object is deleted, on any node, so a repair may change its holders.
 """
 
 from collections import defaultdict
@@ -64,6 +65,13 @@ class StoredObject(Struct, frozen=True, array_like=True, omit_defaults=True, gc=
     holders: tuple[int, ...]
     archive_suffix: str = ""
     """In an archive: what follows the digest in the name of its file."""
+    replaced_count: int = 0
+    """The fragments that repairs have given to other holders. The former ones may keep theirs."""
+
+    def replace_holders(self, holders_by_number: Mapping[int, int]) -> Self:
+        holders = tuple(holders_by_number.get(n, node) for n, node in enumerate(self.holders))
+        count = self.replaced_count + len(holders_by_number)
+        return replace(self, holders=holders, replaced_count=count)
 
     def list_fragments(self) -> list[tuple[FragmentId, int]]:
         return [

@@ -52,6 +52,7 @@ from stepmark.transport.sockets import receive_batches, receive_message, send_me
 TRANSFER_TIMEOUT_SECONDS = 300.0
 WRITE_BATCH_MILLISECONDS = 1000
 """A stream of a wide code carries a few MB/s, so a shorter wait would end before most batches."""
+MAX_READ_WAIT_TIMEOUTS = 0.2
 _Request = FragmentRequest | RelayedWrite | ReadManifests | ReadLogs
 _REQUEST_DECODER: msgspec.msgpack.Decoder[_Request] = msgspec.msgpack.Decoder(_Request)
 _END_DECODER = msgspec.msgpack.Decoder(FragmentEnd)
@@ -136,7 +137,7 @@ class FragmentServer:
     ) -> Refusal | None:
         with self._lock:
             if isinstance(request, WriteFragment):
-                refusal = self._machine.check_write(request.job_id, request.fragment.key)
+                refusal = self._machine.check_write(request.job_id, request.fenced_key)
             else:
                 refusal = self._machine.check_access(request.job_id, request.generation)
         if refusal:
@@ -164,6 +165,8 @@ class FragmentServer:
             try:
                 if isinstance(request, ReadRange):
                     is_complete = _send_range(connection, file, request) == request.size
+                elif rate := request.bytes_per_second:
+                    is_complete = self._send_paced(connection, file, header.size, rate)
                 else:
                     is_complete = (
                         not header.size or _send_data(connection, file, header) == header.size
@@ -175,6 +178,15 @@ class FragmentServer:
                     self.verifier.mark_unreadable(fragment, error)
                 raise
         return None
+
+    def _send_paced(
+        self, connection: socket.socket, file: io.FileIO, size: int, bytes_per_second: float
+    ) -> bool:
+        """Return whether the file had size bytes. No wait comes near the reader's timeout."""
+        seconds = min(size, IO_BYTES) / bytes_per_second
+        seconds = min(seconds, MAX_READ_WAIT_TIMEOUTS * self._config.job.failure_timeout)
+        wait = partial(self._gate.wait_until_open, seconds)
+        return read_uncached(file, size, connection.sendall, wait) == size
 
     def _serve_write(self, connection: socket.socket, request: WriteFragment) -> Refusal | None:
         # Writers keep their own connections, so restores are still served at normal priority.
@@ -193,7 +205,7 @@ class FragmentServer:
             self._warnings.log_warning("cannot store %s: %s", request.fragment, message)
             return Refusal("write_failed", message)
         with self._lock:
-            refusal = self._machine.add_fragment(request.fragment)
+            refusal = self._machine.add_fragment(request.fragment, request.fenced_key)
         if refusal is None:
             if request.is_awaited:
                 self.verifier.start_early_read(request.fragment)
@@ -206,7 +218,7 @@ class FragmentServer:
         def check_fence() -> None:
             """Writing what the sockets still hold would delay the syncs of the election."""
             with self._lock:
-                refusal = self._machine.check_write(request.job_id, request.fragment.key)
+                refusal = self._machine.check_write(request.job_id, request.fenced_key)
             if refusal:
                 raise ConnectionAbortedError(refusal.message)
 

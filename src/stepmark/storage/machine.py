@@ -257,11 +257,13 @@ class StorageMachine:
     def check_write(self, job_id: int, key: ObjectKey) -> Refusal | None:
         return self.check_access(job_id, self._get_write_generation(key))
 
-    def add_fragment(self, fragment: FragmentId) -> Refusal | None:
+    def add_fragment(
+        self, fragment: FragmentId, fenced_key: ObjectKey | None = None
+    ) -> Refusal | None:
         """Register a verified and synced fragment. It may be acknowledged if this returns None."""
         self.inventory.add(fragment)
         self.unreadable.discard(fragment)
-        return self._check_generation(self._get_write_generation(fragment.key))
+        return self._check_generation(self._get_write_generation(fenced_key or fragment.key))
 
     def discard_fragment(self, fragment: FragmentId) -> None:
         if fragment in self.inventory:

@@ -33,7 +33,7 @@ def run_import(agent_count, failing_count, world_size, is_damage=True):
     storage.can_store = lambda: True
     storage.get_rewrite_placement = lambda *_: Placement((), 1)
     rewrites = Rewrites(context, 1, lambda: next(attempts))
-    rewrites.plan_tasks(record, storage, ())
+    rewrites.plan_tasks(record, storage, (), expects_commit=False)
     for now in range(200):
         rewrites.advance_tasks(now, record, storage, RewriteLimits(list(agents)))
         for key, task in rewrites.tasks.items():

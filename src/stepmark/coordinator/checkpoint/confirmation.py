@@ -6,7 +6,7 @@ clock, so a pause or a late reply only adds to it. Only the time that the holder
 same rounds is not counted. See journal/verified-commits.md.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from stepmark.coordinator.checkpoint.confirmation_round import LOST_OUTPUT_ADVICE, ConfirmationRound
 from stepmark.coordinator.context import CoordinatorContext
@@ -29,13 +29,16 @@ class HolderConfirmation:
         generation: int,
         attempt: int,
         objects: Iterable[StoredObject],
+        excluded_nodes: Collection[int] = (),
     ) -> None:
-        """Every fragment of objects must be intact."""
+        """Every fragment of objects must be intact, apart from those on excluded_nodes."""
         self.checks_output = self.reads_output = False
         """Whether the presence check, and the read-back, also cover the committed output."""
         self._context = context
         self._id = (generation, attempt)
         self._batches = create_batches(group_by_layout(dict.fromkeys(objects)))
+        for node_id in excluded_nodes:
+            self._batches.pop(node_id, None)
         self._round_count = 0
         self._read_back: ConfirmationRound | None = None
         self._presence: ConfirmationRound | None = None

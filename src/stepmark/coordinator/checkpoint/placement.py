@@ -11,7 +11,7 @@ from stepmark.quorum.fragment_batches import Layout
 from stepmark.quorum.identities import find_successors
 from stepmark.quorum.messages import StorageReport
 from stepmark.quorum.proposer import LiveNodes
-from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
 from stepmark.quorum.redundancy import count_tolerated_losses
 from stepmark.quorum.tolerance import Tolerance, choose_data_count, get_default_data_count
 
@@ -48,7 +48,7 @@ class StorageMap:
         With lacks_space, full disks have aborted several attempts since the last commit.
         """
         self.lacks_space = lacks_space
-        self.signalled_nodes = signalled_nodes
+        self.signalled_nodes = frozenset(signalled_nodes)
         self.parity_count = parity_count
         self.tolerance = Tolerance(parity_count, fragments_per_domain)
         self._nodes = dict(nodes)
@@ -194,6 +194,37 @@ class StorageMap:
             holders.append(holder)
         return tuple(holders)
 
+    def resolve_targets(self, node_ids: Iterable[int]) -> tuple[Holder, ...]:
+        """The nodes are live, but the record may not name them yet."""
+        return tuple(
+            Holder(n, self._nodes[n].info.name, self._nodes[n].info.address) for n in node_ids
+        )
+
+    def find_accepting_domains(self) -> dict[int, str]:
+        """Return the domain of each node that may get a repaired fragment."""
+        return {
+            report.node_id: report.info.failure_domain
+            for report in self._accepting
+            if report.node_id not in self.signalled_nodes
+        }
+
+    def find_remaining_domains(self, stored: StoredObject) -> dict[int, str]:
+        """Return the domain of each holder that counts toward get_redundancy."""
+        return {
+            node: self._nodes[node].info.failure_domain
+            for node in stored.holders
+            if node in self._nodes_by_state["remaining"]
+            and (node, stored.key) not in self._unavailable
+        }
+
+    def can_read_fragment(self, node_id: int, key: ObjectKey) -> bool:
+        is_healthy = node_id in self._nodes and self._nodes[node_id].disk_is_healthy
+        return is_healthy and (node_id, key) not in self._unavailable
+
+    def is_at_risk(self, stored: StoredObject) -> bool:
+        """Whether stored has at most half of the redundancy of a new object."""
+        return 2 * self.get_redundancy(stored) <= self.tolerance.domain_loss_count
+
     def get_redundancy(self, stored: StoredObject) -> int:
         """Return how many more domains may fail, of the healthy nodes that are not leaving."""
         return self._count_losses(stored, "remaining")[1]
@@ -266,6 +297,10 @@ class StorageMap:
 
     def has_draining_holder(self, stored: StoredObject) -> bool:
         return not self._draining.isdisjoint(stored.holders)
+
+    def delays_drain(self, stored: StoredObject) -> bool:
+        """Whether a holder is draining without a notice."""
+        return not self.signalled_nodes.issuperset(self._draining.intersection(stored.holders))
 
     def may_reuse(self, stored: StoredObject) -> bool:
         """Whether stored has full redundancy, on nodes that are trusted with a new fragment."""

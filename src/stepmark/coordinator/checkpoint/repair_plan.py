@@ -10,6 +10,7 @@ from typing import NamedTuple
 from stepmark.coordinator.checkpoint.compaction import find_segments_to_merge
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.repair_scope import choose_repair_scope
+from stepmark.coordinator.checkpoint.retention import find_retiring_steps
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_loss_accepted
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
@@ -53,8 +54,14 @@ class RepairPlan(NamedTuple):
     weak_newest_count: int = 0
     """The objects of the newest checkpoint that need a repair, whether or not one is possible."""
     is_newest_repairable: bool = True
+    is_newest_at_risk: bool = False
+    """One of those objects is, or a drain waits for it."""
     has_unmovable_object: bool = False
     """An object on a draining node is unreadable now, but absent holders may return."""
+    deferred_steps: Set[int] = frozenset()
+    """The checkpoints that the next commit is expected to retire."""
+    deferred_holders: Set[int] = frozenset()
+    """Of their objects that are at risk, and not lost."""
 
     @property
     def is_widening(self) -> bool:
@@ -68,8 +75,13 @@ def create_repair_plan(
     storage: StorageMap,
     recently_absent: Collection[int],
     tracked_keys: Iterable[ObjectKey],
+    expects_commit: bool,
 ) -> RepairPlan:
-    """The fragments on recently_absent start no repair. tracked_keys are the tasks' sources."""
+    """The fragments on recently_absent start no repair. tracked_keys are the tasks' sources.
+
+    With expects_commit, an object that the next commit retires is repaired only if it is at risk,
+    or if `drain` waits for it.
+    """
 
     def is_weak(stored: StoredObject) -> bool:
         """A drain also waits for objects with more than parity_count parity fragments."""
@@ -96,8 +108,14 @@ def create_repair_plan(
     ]
     newest = parts[-1] if parts else scope.newest_samples
     groups = [(Priority.OUTPUT, outputs), (Priority.NEWEST, newest)]
+    retiring_steps = find_retiring_steps(record) if expects_commit else set()
+    deferred, deferred_steps = list[StoredObject](), set[int]()
     for checkpoint, objects in reversed(list(zip(scope.checkpoints, parts, strict=True))[:-1]):
         is_pin = checkpoint.pinned or checkpoint.is_milestone
+        if checkpoint.step in retiring_steps:
+            deferred += objects
+            deferred_steps.add(checkpoint.step)
+            objects = [s for s in objects if storage.is_at_risk(s) or storage.delays_drain(s)]
         groups.append((Priority.PIN if is_pin else Priority.OLDER, objects))
     repairs = _order_repairs(groups, storage, is_repairable)
     import_count = sum(not stored.holders for stored in live.values())
@@ -109,7 +127,7 @@ def create_repair_plan(
     for stored in _list_narrow_objects(record, storage) if storage.lacks_space else ():
         live[stored.key] = stored
         repairs.setdefault(stored.key, Repair(Priority.WIDENING, 1, (stored,), (stored.size,)))
-    counted = [stored for _, objects in groups for stored in objects] + scope.samples
+    counted = [stored for _, objects in groups for stored in objects] + scope.samples + deferred
     weak_newest = [stored for stored in newest if stored.holders and is_weak(stored)]
     return RepairPlan(
         repairs,
@@ -120,11 +138,19 @@ def create_repair_plan(
         import_count,
         len(weak_newest),
         all(stored.key in repairs for stored in weak_newest),
+        any(storage.is_at_risk(s) or storage.has_draining_holder(s) for s in weak_newest),
         any(
             storage.has_draining_holder(stored)
             and not (storage.may_be_readable(record, stored) or storage.is_lost(stored))
             for stored in counted
         ),
+        deferred_steps,
+        {
+            n
+            for s in deferred
+            if storage.is_at_risk(s) and not storage.is_lost(s)
+            for n in s.holders
+        },
     )
 
 

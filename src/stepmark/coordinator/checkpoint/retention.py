@@ -49,6 +49,13 @@ def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> Co
     return record.replace_index(checkpoints=tuple(kept))
 
 
+def find_retiring_steps(record: ControlRecord) -> set[int]:
+    """Return the checkpoints that the next commit retires, unless something reads them then."""
+    older = record.checkpoints[: 1 - record.get_keep_count()]
+    steps = {c.step for c in older if not (c.pinned or c.is_milestone)}
+    return steps.difference(list_unpinned_steps(record))
+
+
 def count_stored_bytes(objects: Iterable[StoredObject]) -> int:
     distinct = {stored.key: stored for stored in objects}.values()
     return sum(o.size * len(o.holders) // o.data_count for o in distinct if o.holders)

@@ -1,7 +1,8 @@
 """Repair of damaged objects, compaction of output, and import from an archive.
 
 All three are one operation: an agent reads objects and stores them again under a new key, and
-a commit then replaces the old objects with the new one. The tasks follow repair_plan.py.
+a commit then replaces the old objects with the new one. Where replacement.py allows it, a repair
+stores only the missing fragments, under the old key. The tasks follow repair_plan.py.
 """
 
 from collections import Counter
@@ -21,6 +22,7 @@ from stepmark.coordinator.checkpoint.repair_plan import (
     RepairPlan,
     create_repair_plan,
 )
+from stepmark.coordinator.checkpoint.replacement import plan_replacement
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.spares import LARGE_JOB_RANKS
 from stepmark.coordinator.tasks import TaskScheduler
@@ -54,6 +56,8 @@ class RewriteLimits(NamedTuple):
     """Up to this one, and for an object without redundancy, every agent takes a task."""
     is_throttled: bool = False
     """Only an eighth of the agents take the other tasks."""
+    bytes_per_second: float | None = None
+    """Of each repair of a checkpoint's object that is not at risk."""
 
 
 @dataclass
@@ -77,6 +81,14 @@ class _Task:
     @property
     def source_key(self) -> ObjectKey:
         return self.rewrite.sources[0].key
+
+    @property
+    def kept_holders(self) -> set[int]:
+        """Those of the source's holders that get no fragment, and still count afterwards."""
+        if (replacement := self.rewrite.replacement) is None:
+            return set()
+        holders = enumerate(self.rewrite.sources[0].holders)
+        return {node for number, node in holders if number not in replacement.numbers}
 
 
 class Rewrites:
@@ -108,6 +120,8 @@ class Rewrites:
         )
         self._damage_counts: Counter[ObjectKey] = Counter()
         self._wasted_counts: Counter[ObjectKey] = Counter()
+        self._failed_replacements: set[ObjectKey] = set()
+        """These objects are stored again as a whole, which can use any nodes."""
         self._agent_failure_times: dict[int, float] = {}
         self._successful_agents: set[int] = set()
 
@@ -132,18 +146,31 @@ class Rewrites:
         return {key: task for key, task in self.tasks.items() if task.rewrite.key[:2] in keys}
 
     def plan_tasks(
-        self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
+        self,
+        record: ControlRecord,
+        storage: StorageMap,
+        recently_absent: Collection[int],
+        expects_commit: bool,
     ) -> None:
         if record.version != self._planned_version:
             self._planned_version, self._proposed_keys = record.version, set()
         content = (record.outputs, record.index.accepted_lost_keys)
-        inputs = (*content, record.launch, record.membership, storage, recently_absent)
+        inputs = (
+            *content,
+            record.launch,
+            record.membership,
+            storage,
+            recently_absent,
+            expects_commit,
+        )
         # A comparison of the checkpoints would decode those that have just been spooled.
         if record.checkpoints is self._planned_checkpoints and self._planned_for == inputs:
             return
         self._planned_checkpoints, self._planned_for = record.checkpoints, inputs
         keys = [source.key for task in self.tasks.values() for source in task.rewrite.sources]
-        self.plan = create_repair_plan(self._context, record, storage, recently_absent, keys)
+        self.plan = create_repair_plan(
+            self._context, record, storage, recently_absent, keys, expects_commit
+        )
         for task in self.tasks.values():
             if self._has_live_sources(task):  # A holder may have returned, or moved.
                 holders = _resolve_holders(record, storage, task.rewrite.sources)
@@ -152,6 +179,7 @@ class Rewrites:
         for counts in (self._damage_counts, self._wasted_counts):
             for key in [key for key in counts if key not in self.plan.live_keys]:
                 del counts[key]
+        self._failed_replacements &= self.plan.live_keys
         if not self.plan.repairs:
             self.last_error = ""
 
@@ -200,13 +228,20 @@ class Rewrites:
             self.last_error = ""
             self.has_garbage = True
             if task.source_key in restoring_keys:
-                self.restoring_objects[task.source_key] = task.rewrite.sources[0]
+                self.restoring_objects.setdefault(task.source_key, task.rewrite.sources[0])
             if len(task.rewrite.sources) == 1:
                 replacements[task.source_key] = task.stored
             else:
                 record = apply_merge(record, task.rewrite, task.stored)
             key, source_count = task.stored.key, len(task.rewrite.sources)
-            self._context.log_event("rewrite", rank=key.rank, kind=key.kind, sources=source_count)
+            fragment_count = len(set(task.stored.holders).difference(task.kept_holders))
+            self._context.log_event(
+                "rewrite",
+                rank=key.rank,
+                kind=key.kind,
+                sources=source_count,
+                fragments=fragment_count,
+            )
         if (keys := tuple(self.restoring_objects)) != record.index.restoring_keys:
             record = record.replace_index(restoring_keys=keys)
         return record.replace_objects(replacements) if replacements else record
@@ -239,10 +274,17 @@ class Rewrites:
         """A result that exists is recorded whatever its priority, unless it is less safe."""
         if task.stored:
             redundancy = min(map(storage.get_redundancy, task.rewrite.sources))
+            if task.rewrite.replacement:
+                return storage.get_redundancy(task.stored) >= redundancy
             return storage.may_replace([task.stored], redundancy)
         repair = self.plan.repairs.get(task.source_key)
         if repair is None or repair.priority > limits.keep_priority or not is_agent_allowed:
             return False
+        if task.rewrite.bytes_per_second and not _may_be_paced(repair, storage):
+            return False
+        if replacement := task.rewrite.replacement:
+            targets = replacement.targets[: len(replacement.numbers)]
+            return not all(target.node_id in storage.signalled_nodes for target in targets)
         return not storage.is_endangered(task.placement)
 
     def _is_task_moving(self, now: float, process_id: int, task: _Task) -> bool:
@@ -305,12 +347,12 @@ class Rewrites:
             )
             if not storage.is_endangered(placement):
                 busy.update(keys)
-                rewrite = self._create_rewrite(record, storage, repair)
+                rewrite = self._create_rewrite(record, storage, repair, limits)
                 task = _Task(rewrite, rewrite.key.attempt, now, placement, bool(self.last_error))
                 self._scheduler.start_task(now, agents.pop(), keys[0], task)
 
     def _create_rewrite(
-        self, record: ControlRecord, storage: StorageMap, repair: Repair
+        self, record: ControlRecord, storage: StorageMap, repair: Repair, limits: RewriteLimits
     ) -> Rewrite:
         sources = repair.sources
         key = ObjectKey(self._generation, self._allocate_attempt(), *sources[0].key[2:])
@@ -321,7 +363,11 @@ class Rewrites:
         url = record.index.archive_url and (
             self._context.config.archive_url or record.index.archive_url
         )
-        return Rewrite(key, sources, repair.sizes, holders, url, offset)
+        replacement = None
+        if repair.priority <= Priority.OLDER and sources[0].key not in self._failed_replacements:
+            replacement = plan_replacement(record, storage, sources[0])
+        rate = limits.bytes_per_second if _may_be_paced(repair, storage) else None
+        return Rewrite(key, sources, repair.sizes, holders, url, offset, replacement, rate)
 
     def _choose_agents(self, now: float, limits: RewriteLimits) -> tuple[list[int], list[int]]:
         """Return the idle agents and the ranks' agents, without those that have recently failed."""
@@ -381,7 +427,7 @@ class Rewrites:
             task.stored = stored
             self._successful_agents.add(process_id)
             task.confirmation = HolderConfirmation(
-                self._context, self._generation, task.attempt, [stored]
+                self._context, self._generation, task.attempt, [stored], task.kept_holders
             )
         task.is_ready = task.confirmation.confirm_objects(now, record)
         return task.confirmation.error
@@ -390,8 +436,9 @@ class Rewrites:
         task = self._cancel_task(process_id)
         if not self._has_live_sources(task):
             return
-        if task.has_advanced and self._context.registry.find_agent(process_id):
-            self._wasted_counts[task.source_key] += 1
+        if self._context.registry.find_agent(process_id):
+            self._wasted_counts[task.source_key] += task.has_advanced
+            self._failed_replacements.add(task.source_key)
         if task.confirmation is None:  # Otherwise the agent has done its part.
             self._agent_failure_times[process_id] = now
         self.last_error = error = self._describe_error(process_id, error)
@@ -427,6 +474,11 @@ class Rewrites:
         return process_id in self._successful_agents or (
             have_all_failed and len(agents) >= record.world_size
         )
+
+
+def _may_be_paced(repair: Repair, storage: StorageMap) -> bool:
+    is_checkpoint = Priority.NEWEST <= repair.priority <= Priority.OLDER
+    return is_checkpoint and not (storage.signalled_nodes or storage.is_at_risk(repair.sources[0]))
 
 
 def _resolve_holders(

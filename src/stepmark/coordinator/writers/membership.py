@@ -44,6 +44,7 @@ class MembershipWriter:
             [*inputs.busy_agents, *rewrites.tasks],
             inputs.committer.list_uploading_attempts(),
             membership.candidates is not None,
+            rewrites.plan,
         ).membership
 
     def needs_write(self, inputs: WriteInputs) -> bool:

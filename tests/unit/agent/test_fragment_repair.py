@@ -1,0 +1,123 @@
+"""Repairs of single fragments, on real fragment servers."""
+
+import random
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from stepmark.agent.actions import StartRewrite
+from stepmark.agent.transfers import Transfers
+from stepmark.parts.coding import compute_share_size
+from stepmark.parts.transfer import Transfer
+from stepmark.protocol.agent import AgentDirective, FragmentReplacement, Placement, Rewrite
+from stepmark.protocol.config import JobConfig
+from stepmark.protocol.gate import Gate
+from stepmark.quorum.record import ObjectKey
+from tests.cluster.faults.scenario import flip_bit
+from tests.unit.agent.test_repair_node import create_config
+from tests.unit.storage.fragment_cluster import (
+    CREDENTIALS,
+    GENERATION,
+    JOB_ID,
+    TIMEOUT_SECONDS,
+    FragmentCluster,
+)
+
+WIDTH = 6
+SIZE = (5 << 20) + 17
+
+
+@pytest.fixture
+def storage(tmp_path):
+    with closing(FragmentCluster(tmp_path, WIDTH + 3)) as cluster:
+        yield cluster
+
+
+def store_object(storage, size=SIZE):
+    """Return an object of an earlier generation, and the files of its fragments."""
+    stored = storage.upload_object(random.Random(0).randbytes(size), storage.holders[:WIDTH], 2)
+    for server in storage.servers.values():
+        acceptor = server.machine.acceptor
+        acceptor.state = replace(acceptor.state, promised_generation=GENERATION + 1)
+    return stored, [path.read_bytes() for path in storage.list_paths(stored)]
+
+
+def run_repair(storage, stored, numbers, may_copy, generation=GENERATION + 1, rate=None):
+    """Return the result, and the bytes that were read and sent."""
+    config = replace(
+        create_config("agent"),
+        credentials=CREDENTIALS,
+        data_dir=str(storage.servers[1].store.data_dir.parent / "agent"),
+        job=JobConfig(failure_timeout=TIMEOUT_SECONDS),
+    )
+    absent = () if may_copy else [stored.holders[number] for number in numbers]
+    holders = tuple(replace(h, address=None) if h.node_id in absent else h for h in storage.holders)
+    replacement = FragmentReplacement(numbers, holders[WIDTH:], may_copy)
+    key = ObjectKey(generation, 9, 0, "part")
+    rewrite = Rewrite(key, (stored,), (stored.size,), holders, None, 0, replacement, rate)
+    transfers, transfer = Transfers(config, []), Transfer(JOB_ID)
+    transfers.apply_directive(AgentDirective(GENERATION + 1, job_id=JOB_ID, rewrite=rewrite), [])
+    with closing(transfers.source):
+        result = transfers.rewrite_object(StartRewrite(rewrite, Placement((), 2)), transfer)
+    return result, transfer.total_bytes
+
+
+def read_fragments(storage, stored):
+    return [path.read_bytes() for path in storage.list_paths(stored)]
+
+
+@pytest.mark.parametrize("may_copy", [False, True])
+@pytest.mark.parametrize("numbers", [(0,), (5,), (2, 4)])
+@pytest.mark.parametrize("size", [1000, SIZE, (1 << 20) + 1])
+def test_new_fragments_equal_the_old_ones(storage, size, numbers, may_copy):
+    stored, files = store_object(storage, size)
+    if numbers[-1] >= len(stored.holders):
+        numbers = (1, 2)
+    result, total_bytes = run_repair(storage, stored, numbers, may_copy)
+    expected = stored.replace_holders({n: WIDTH + 1 + index for index, n in enumerate(numbers)})
+    assert result.stored == expected
+    assert [len(data) for data in read_fragments(storage, expected)] == list(map(len, files))
+    for new, old in zip(read_fragments(storage, expected), files, strict=True):
+        assert (new[: size // stored.data_count // 2], new[-4096:]) == (
+            old[: size // stored.data_count // 2],
+            old[-4096:],
+        ), "the trailer has the fragment's name, size and digest"
+    read_count = len(numbers) if may_copy else stored.data_count
+    assert total_bytes <= (read_count + len(numbers)) * compute_share_size(size, stored.data_count)
+    assert read_fragments(storage, stored) == files
+
+
+def test_corrupt_fragment_is_rebuilt_and_not_copied(storage):
+    stored, files = store_object(storage)
+    flip_bit(storage.list_paths(stored)[3], 100)
+    result, _ = run_repair(storage, stored, (1, 3), may_copy=True)
+    assert result.stored.holders == (1, 7, 3, 8, 5, 6)
+    assert read_fragments(storage, result.stored)[3][-4096:] == files[3][-4096:]
+
+
+def test_fragment_goes_to_the_next_target_if_one_is_down(storage):
+    stored, _ = store_object(storage)
+    storage.servers[7].close()
+    assert run_repair(storage, stored, (1, 3), True)[0].stored.holders == (1, 8, 3, 9, 5, 6)
+    result, _ = run_repair(storage, stored, (0, 1, 3), True)
+    assert result.stored is None
+    assert "too few storage nodes accept fragments" in result.error
+
+
+@pytest.mark.parametrize("may_copy", [False, True])
+def test_repair_of_an_older_generation_is_fenced(storage, may_copy):
+    stored, _ = store_object(storage)
+    result, _ = run_repair(storage, stored, (1,), may_copy, generation=GENERATION)
+    assert result.stored is None
+    assert "fenced" in result.error
+    assert not any(storage.servers[node].store.list_fragments() for node in (7, 8, 9))
+
+
+@pytest.mark.parametrize("rate", [None, 1e3])
+def test_paced_repair_waits_for_the_gates_of_its_sources(storage, monkeypatch, rate):
+    stored, _ = store_object(storage)
+    timeouts = []
+    monkeypatch.setattr(Gate, "wait_until_open", lambda _, seconds: timeouts.append(seconds))
+    assert run_repair(storage, stored, (1,), False, rate=rate)[0].stored
+    assert timeouts == [0.2 * JobConfig().failure_timeout] * (2 * stored.data_count if rate else 0)
