@@ -294,8 +294,9 @@ def plant_differing_common_block() -> Iterator[None]:
 
 @contextmanager
 def plant_share_without_upload() -> Iterator[None]:
-    def send_fragments(original, transfers, task, data, streams) -> Iterator[float]:
-        return original(transfers, task, data, [s for s in streams if s[0].key.kind != "share"])
+    def send_fragments(original, transfers, task, data, streams, key) -> Iterator[float]:
+        streams = [s for s in streams if s[0].key.kind != "share"]
+        return original(transfers, task, data, streams, key)
 
     def list_objects(original, prepared) -> list:
         return original(replace(prepared, shares=()))

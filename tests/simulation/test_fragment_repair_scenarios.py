@@ -7,13 +7,14 @@ from tests.simulation.notice_checker import count_spare_fragments, list_resume_o
 from tests.simulation.scenario_steps import find_agent, list_holders
 from tests.simulation.test_reclaim_scenarios import reclaim_hosts, start_fleet
 
-PARITY_COUNT = 3
+PARITY_COUNT = 4
+OPTIONS = {"trial_restore_seconds": None, "parity_fragments": PARITY_COUNT, "data_fragments": 8}
 REPAIR_SECONDS = 90.0
 
 
-def start_job(machine_count=18):
+def start_job(machine_count=15):
     """Return a cluster with more machines than holders, and an idle agent for each part."""
-    cluster = start_fleet(machine_count, 2, options={"trial_restore_seconds": None})
+    cluster = start_fleet(machine_count, 2, options=OPTIONS)
     assert cluster.checker.newest.membership.parity_count == PARITY_COUNT
     return cluster
 
@@ -96,7 +97,7 @@ def test_requested_drain_moves_the_fragments_of_the_older_checkpoint_too():
 
 
 def test_repeated_absences_leave_a_bounded_number_of_fragments_on_former_holders():
-    cluster = start_job(13)
+    cluster = start_job(14)
     first, counts = get_part(cluster, -1), []
     key = first.key
     while get_part(cluster, -1).key == key:

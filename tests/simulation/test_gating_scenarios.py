@@ -5,6 +5,7 @@ import pytest
 from stepmark.coordinator.checkpoint.upload_mode import UploadModes
 from stepmark.protocol.control import Command
 from tests.simulation.scenario_steps import find_agent, start_cluster
+from tests.simulation.test_fragment_repair_scenarios import OPTIONS
 from tests.simulation.test_reclaim_scenarios import start_fleet
 
 GATED_SECONDS = 200.0
@@ -45,9 +46,9 @@ def test_requested_snapshot_ends_the_gating_of_the_previous_one(monkeypatch):
 def test_checkpoint_that_replaces_repairs_is_gated_unless_data_is_at_risk(
     monkeypatch, loss_count, gated_seconds
 ):
-    """The parity is 3, and no idle agent remains for the parts of the 11 ranks."""
+    """The parity is 4, and too few agents are idle for the parts of the 11 ranks."""
     monkeypatch.setattr(UploadModes, "choose_gated_seconds", lambda *_: GATED_SECONDS)
-    cluster = start_fleet(13, 11, options={"trial_restore_seconds": None})
+    cluster = start_fleet(13, 11, options=OPTIONS)
     cluster.run_for(3.0)
     idle = [a.host for a in cluster.list_nodes("agent") if not a.machine.directive.assignment]
     for host in idle[:loss_count]:

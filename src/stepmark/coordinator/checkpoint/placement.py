@@ -13,7 +13,12 @@ from stepmark.quorum.messages import StorageReport
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
 from stepmark.quorum.redundancy import count_tolerated_losses
-from stepmark.quorum.tolerance import Tolerance, choose_data_count, get_default_data_count
+from stepmark.quorum.tolerance import (
+    RETAINED_PARITY_COUNT,
+    Tolerance,
+    choose_data_count,
+    get_default_data_count,
+)
 
 _NodeState = Literal["usable", "remaining", "confirmed", "readable", "readable_remaining"]
 
@@ -222,8 +227,9 @@ class StorageMap:
         return is_healthy and (node_id, key) not in self._unavailable
 
     def is_at_risk(self, stored: StoredObject) -> bool:
-        """Whether stored has at most half of the redundancy of a new object."""
-        return 2 * self.get_redundancy(stored) <= self.tolerance.domain_loss_count
+        """Whether stored has at most half of a new object's redundancy, or a small job's."""
+        limit = max(RETAINED_PARITY_COUNT, self.tolerance.domain_loss_count // 2)
+        return self.get_redundancy(stored) <= limit
 
     def get_redundancy(self, stored: StoredObject) -> int:
         """Return how many more domains may fail, of the healthy nodes that are not leaving."""
