@@ -274,3 +274,14 @@ def test_machine_that_has_slowed_since_the_commit_receives_nothing(idle_seconds,
     reports[0].steal_fraction = steal_fraction
     job.modes.update_receiver_weights(reports)
     assert sorted(job.modes.receiver_weights) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("was_hurried", [True, False], ids=["hurried", "aborted"])
+def test_probe_that_gives_no_sample_is_not_repeated_at_once(was_hurried):
+    job, probe_count = Job(gated_costs=(3.0, 30.0)), 0
+    job.run_commits(SAMPLE_COUNT)
+    for _ in range(COMMIT_COUNT):
+        is_probe = job.modes.choose_gated_seconds(MAIN_MODEL) > 0
+        job.run_commit(is_gated=False, was_hurried=is_probe and was_hurried)
+        probe_count += is_probe
+    assert 1 <= probe_count <= MAX_PROBE_COUNT

@@ -5,6 +5,7 @@ A gated upload delays the steps less, but commits later. See journal/gated-durat
 
 import itertools
 import statistics
+from collections import deque
 from collections.abc import Sequence
 
 from stepmark.coordinator.checkpoint.receivers import compute_receiver_weights
@@ -46,8 +47,9 @@ class UploadModes:
         self._cycle: Cycle | None = None
         """The last one of that generation."""
         self._commit_count = 0
-        self._last_commit_counts = {False: 0, True: 0}
-        """_commit_count after the last paced upload, and after the last gated one."""
+        self._is_gating_chosen = False
+        self._choice_counts = {is_gated: deque[int](maxlen=2) for is_gated in (False, True)}
+        """By mode, _commit_count after its last choices, also if they gave no sample."""
 
     def add_commit(
         self,
@@ -69,11 +71,11 @@ class UploadModes:
         elif len(logs) == len(reports) and logs[0].first_step == step:
             self._add_cycle(create_cycle(logs), samples)
         self._commit_count += 1
+        self._choice_counts[self._is_gating_chosen].append(self._commit_count)
         samples = None if first.held or was_hurried else self._gated if is_gated else self._paced
         self._last_upload = first.generation, first.step, samples
         if samples:
             samples.latencies.append(latencies)
-            self._last_commit_counts[is_gated] = self._commit_count
 
     def update_receiver_weights(self, reports: Sequence[AgentReport]) -> None:
         """Call it shortly before a snapshot: the slow machines change within tens of steps."""
@@ -93,7 +95,7 @@ class UploadModes:
 
     def choose_gated_seconds(self, loss: LossModel) -> float:
         """Return the longest duration of the next upload, or 0 if it is not gated."""
-        self.prefers_gating = False
+        self.prefers_gating = self._is_gating_chosen = False
         if (model := self._model) is None or not model.paced_delay_seconds:
             return 0.0
         paced = self._paced.estimate_costs(
@@ -117,11 +119,13 @@ class UploadModes:
         self.prefers_gating = gated_fraction < paced_fraction
         may_gain = self.prefers_gating or loss.compute_lost_fraction(predicted) < paced_fraction
         is_probe = may_gain and self._is_probe_due(*sorted((gated_fraction, paced_fraction)))
-        return seconds if self.prefers_gating != is_probe else 0.0
+        self._is_gating_chosen = self.prefers_gating != is_probe
+        return seconds if self._is_gating_chosen else 0.0
 
     def _is_probe_due(self, preferred_fraction: float, other_fraction: float) -> bool:
-        count = self._commit_count - self._last_commit_counts[not self.prefers_gating]
-        if len((self._paced if self.prefers_gating else self._gated).latencies) < 2:
+        counts = self._choice_counts[not self.prefers_gating]
+        count = self._commit_count - max(counts, default=0)
+        if len(counts) < 2:
             return count + 1 >= FIRST_PROBE_PERIOD
         budget = PROBE_LOSS_SHARE * count * preferred_fraction
         return count + 1 >= PROBE_PERIOD and other_fraction - preferred_fraction <= budget
