@@ -10,8 +10,13 @@ Two machines need a majority of at most three voters, and five voters are what s
 **Attempts.** The first counted released machines as remaining, and the second those that had left within 15 s. Each only moved the gap at which it failed:
 the simulator then lost served jobs to staggered notices, and this case degraded them.
 
-**Fix.** One rule: only a job that would otherwise go on gives up parity or votes for two machines. After `stop` or an outcome, the commands say to keep their `--dir`, as in 0.5.0.
+**Fix.** The first rule moved nothing to two machines after `stop` or an outcome. That lost all 12 served jobs of 96 simulated seeds with two remaining machines, and broke the manual's promise.
+The rule now depends on how many commands wait at once. An operator who ends them one by one never has two, and a reclaim usually has. Of those 12, the rule loses 3, whose notices were too short.
 
-**Still open.** Notices that leave two machines of a stopping or served job move nothing. `test_second_wave_of_notices_leaves_two_machines_with_a_majority[*-True]` is the expected failure.
+**Cost.** Three of five serving commands that are ended together wait 15 s, then move their data, and leave a parity of 1 until they serve the job again. The same holds for a running job.
 
-**Tests.** `test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity` in `tests/simulation/test_evacuation_scenarios.py`.
+**Still open.** A notice to a single machine that leaves two moves nothing. The leader sees the same events as when an operator ends the third of five commands and keeps the disks.
+One case needs a quorum of the two remaining machines. The other needs a quorum of the three that have left, if it is to survive any two losses. Those sets are disjoint, so no choice of voters serves both.
+The served case of `test_second_wave_of_notices_leaves_two_machines_with_a_majority` with a single last machine is the expected failure.
+
+**Tests.** `test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity` in `tests/simulation/test_evacuation_scenarios.py`, and `tests/simulation/test_last_machines_scenarios.py`.

@@ -55,7 +55,7 @@ class NoticeChecker:
         """The time of the last fault, and its transfer time, while the job would not survive."""
         self._end_time = self._partition_start = math.inf
         self._partition_end = 0.0
-        self._was_ended_at_notice = False
+        self._is_alone_after_end = False
         self._cluster = cluster
         self._record: ControlRecord | None = None
         self._notice_times: dict[int, float] = {}
@@ -77,9 +77,12 @@ class NoticeChecker:
 
     def observe_notice(self, command: SignalledCommand) -> None:
         self.commands.append(command)
-        self._was_ended_at_notice = self._record.outcome is not None
+        is_alone = sum(each.is_alive for each in self.commands) == 1
+        self._is_alone_after_end = is_alone and self._record.outcome is not None
         self._notice_times[command.host.disk.state.node_id] = self._cluster.loop.now
-        self.observe_fault(0)
+        has_loss = not self._loss_times.keys().isdisjoint(self._record.voters)
+        spread_timeouts = 1 if has_loss else ABSENCE_TIMEOUTS
+        self.observe_fault(spread_timeouts * self._leaves_two_machines())
 
     def observe_partition(self, seconds: float) -> None:
         self._partition_start = min(self._partition_start, self._cluster.loop.now)
@@ -93,9 +96,7 @@ class NoticeChecker:
     def observe_fault(self, detection_timeouts: int = DETECTION_TIMEOUTS) -> None:
         """A fault may undo the transfers so far."""
         cluster = self._cluster
-        timeout_count = detection_timeouts + SLACK_TIMEOUTS
-        timeout_count += ABSENCE_TIMEOUTS * self._leaves_two_machines()
-        seconds = timeout_count * cluster.config.failure_timeout
+        seconds = (detection_timeouts + SLACK_TIMEOUTS) * cluster.config.failure_timeout
         now, (transfer_seconds, round_count) = cluster.loop.now, self._estimate_transfer()
         round_trip_count = SLACK_ROUND_TRIPS + ROUND_TRIPS_PER_REWRITE * round_count
         seconds += round_trip_count * self._get_leader_delay()
@@ -159,8 +160,11 @@ class NoticeChecker:
         self.observe_loss(command.host)
         if not (result and was_resumable) or self.is_resumable() or self.is_notice_late():
             return
-        if self.is_resumable(self._list_known_absences(cluster.loop.now).union(self._notice_times)):
-            return  # The cause is a loss that the leader has yet to notice.
+        sending_time = self.commands[-1].start_time - self._get_leader_delay()
+        absent = {node for node, time in self._loss_times.items() if time <= sending_time}
+        absent.update(self._notice_times, self._list_known_absences(cluster.loop.now))
+        if self.is_resumable(absent):
+            return  # The cause is a loss after the last notice that the leader has yet to see.
         has_warned = f"keep /{name}" in result.message
         require(has_warned, "notice_exit", f"{name} is needed, and said '{result.message}'")
         if self._is_known_issue():
@@ -185,8 +189,8 @@ class NoticeChecker:
         return len(node_ids - self.list_leaving_nodes()) < MINIMUM_VOTERS
 
     def _is_known_issue(self) -> bool:
-        """A job that had an outcome at the last notice moves nothing to only two machines."""
-        return self._was_ended_at_notice and self._leaves_two_machines()
+        """A job that has ended moves nothing to only two machines for a single command."""
+        return self._is_alone_after_end and self._leaves_two_machines()
 
     def _get_leader_delay(self) -> float:
         return max((self.pause_seconds, *self._cluster.network.coordinator_delays.values()))

@@ -277,8 +277,15 @@ def test_two_remaining_machines_are_told_which_vote_a_restart_needs():
     assert cluster.checker.newest.membership.parity_count == 2
 
 
-@pytest.mark.parametrize("is_served", [False, pytest.param(True, marks=SERVED_JOB_ISSUE)])
-@pytest.mark.parametrize("waves", [((3, 4), (2,)), ((4,), (2, 3))])
+@pytest.mark.parametrize(
+    ("waves", "is_served"),
+    [
+        (((3, 4), (2,)), False),
+        pytest.param(((3, 4), (2,)), True, marks=SERVED_JOB_ISSUE),
+        (((4,), (2, 3)), False),
+        (((4,), (2, 3)), True),
+    ],
+)
 def test_second_wave_of_notices_leaves_two_machines_with_a_majority(waves, is_served):
     cluster = start_machines(5, 2, step_count=14 if is_served else 300)
     if is_served:
@@ -378,15 +385,33 @@ def test_ending_seven_serving_machines_one_by_one_keeps_five_voters():
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 
+@pytest.mark.parametrize("leader_index", [0, 1, 2, 3])
 @pytest.mark.parametrize("gap_seconds", [0.0, LONG_WAIT_SECONDS])
-def test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity(gap_seconds):
+def test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity(
+    gap_seconds, leader_index
+):
+    """Each signal follows the previous command's exit, by gap_seconds."""
     cluster = start_machines(5, 2, step_count=14)
     cluster.run_to_end()
     serve_job(cluster)
-    for host in cluster.hosts[:1:-1]:
+    hosts = [host for host in cluster.hosts[::-1] if host is not cluster.find_leader().host]
+    hosts.insert(leader_index, cluster.find_leader().host)
+    for host in hosts[:3]:
         send_notice(cluster, host, reclaim_host=cluster.cut_power)
+        cluster.run_until(lambda host=host: not host.processes)
         cluster.run_for(gap_seconds)
     cluster.run_for(LONG_WAIT_SECONDS)
+    check_redundancy(cluster, cluster.checker.newest, 2)
+
+
+def test_sigterm_to_the_last_two_serving_machines_within_three_timeouts_costs_no_redundancy():
+    cluster = start_machines(5, 2, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    for hosts in (cluster.hosts[2:], cluster.hosts[:2]):
+        signal_hosts(cluster, hosts)
+        cluster.run_for(2.5 * FAILURE_TIMEOUT)
+    assert len(get_leader_status(cluster).released_launchers) == 5
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 

@@ -71,6 +71,10 @@ class Drains:
         self._recently_absent: Set[int] | None = None
         self._is_starting = True
         """Live nodes may have yet to connect to this coordinator."""
+        self._released_nodes: Set[int] = frozenset()
+        """Signalled nodes that may exit, and may look live after that."""
+        self._notice_time = 0.0
+        """When the last notice was first seen, without this coordinator's pauses."""
 
     def update_plan(
         self,
@@ -88,11 +92,15 @@ class Drains:
         self._recently_absent = recently_absent
         self._is_starting = now - self._registry.start_time < self._context.config.failure_timeout
         launchers = tuple(drain.launcher for drain in operations.list_drains() if drain.is_forced)
+        if not set(launchers).issubset(self.plan.signalled_launchers):
+            self._notice_time = now - self._registry.paused_seconds
         plan = self._choose_plan(now, record, operations, is_ending)
         previous, self.plan = self.plan, plan._replace(signalled_launchers=launchers)
         if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
             self._first_attempt = next_attempt
         self._receivers = self._receivers if self.plan.has_deadline else {}
+        if record.outcome and not (plan.has_deadline or plan.has_recent_notice):
+            self._released_nodes = plan.signalled_nodes
         storage = self._registry.storage
         self.drained_nodes = {
             node
@@ -182,8 +190,8 @@ class Drains:
         evacuation = (
             self._choose_evacuation(record, chosen + forced_requests) if signalled else None
         )
-        if evacuation == "reduced" and (is_stopping or record.outcome):
-            evacuation = None  # SIGTERM then ends the commands one by one, and their disks stay.
+        if (is_stopping or record.outcome) and self._is_single_exit(signalled, evacuation):
+            evacuation = None  # SIGTERM may be ending the commands one by one, whose disks stay.
         may_go_on = not (is_ending or (evacuation and self._lacks_storage(record, chosen)))
         if may_go_on and self._may_proceed(record, chosen):
             for drain in drains:
@@ -210,11 +218,12 @@ class Drains:
         chosen = [drain for drain in chosen if drain not in recent]
         if self._may_leave_served_job(record, signalled):
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
-            if not recent:
+            if not recent and self._have_nodes_reported(now, signalled):
                 return plan._replace(signalled_nodes=signalled)
-        elif (
-            may_go_on and evacuation == "full" and self._may_proceed_without_spares(record, chosen)
-        ):
+            return plan._replace(
+                signalled_nodes=signalled, has_deadline=True, has_recent_notice=True
+            )
+        if may_go_on and evacuation == "full" and self._may_proceed_without_spares(record, chosen):
             plan = self._create_plan(record, chosen)
         else:
             # The votes can wait for the rest of a SIGTERM to all machines.
@@ -228,6 +237,16 @@ class Drains:
             signalled_nodes=signalled, has_deadline=True, has_recent_notice=bool(recent)
         )
 
+    def _is_single_exit(self, signalled: Set[int], evacuation: str | None) -> bool:
+        """Whether one command waits, and its data could move to only two machines.
+
+        A new leader takes the machines that have just exited for silent receivers.
+        """
+        nodes = self._registry.storage.keys()
+        is_reduced = evacuation == "reduced" or len(nodes - signalled) < MINIMUM_VOTERS
+        waiting_count = len((nodes & signalled) - self._released_nodes)
+        return is_reduced and waiting_count <= 1 and not self.plan.has_deadline
+
     def _may_leave_served_job(self, record: ControlRecord, signalled: Set[int]) -> bool:
         """Whether the job survives the loss of these nodes, and no evacuation has begun.
 
@@ -239,6 +258,16 @@ class Drains:
         if not (record.outcome and is_served and self.plan.process_ids.isdisjoint(leaving)):
             return False
         return self._survives_loss(record, signalled)
+
+    def _have_nodes_reported(self, now: float, signalled: Set[int]) -> bool:
+        """Whether the other storage nodes have outlived the last notice. A silent one times out."""
+        registry = self._registry
+        notice_seconds = now - registry.paused_seconds - self._notice_time
+        return all(
+            registry.get_silence_seconds(now, report.info.process_id) < notice_seconds
+            for node, report in registry.storage.items()
+            if node not in signalled
+        )
 
     def _survives_loss(self, record: ControlRecord, signalled: Set[int]) -> bool:
         """Whether the other nodes have a majority and every object."""

@@ -95,7 +95,10 @@ class Membership:
         previous = self.candidates
         self.candidates = self._choose_members(record, nodes, eligible, drains, is_ending)
         if self.candidates is None:
-            return _fit_parity(record, eligible) if drains.has_deadline and is_ending else record
+            # The end of all serving commands must not cost the job its second parity fragment.
+            may_wait = record.outcome and drains.has_recent_notice
+            must_fit = drains.has_deadline and is_ending and not may_wait
+            return _fit_parity(record, eligible) if must_fit else record
         is_stale = self._candidate_version.generation != record.version.generation
         if self.candidates != previous or is_stale:
             self._candidate_version = record.version
@@ -226,8 +229,6 @@ def _fit_parity(record: ControlRecord, eligible: LiveNodes) -> ControlRecord:
     """Data that stays on the signalled nodes may be lost, so it moves with any lower parity."""
     domains = [report.info.failure_domain for report in eligible.values() if not report.is_witness]
     parity_count = fit_parity_count(record, domains)
-    if record.outcome:  # A silent node must not cost an ended job its second parity fragment.
-        parity_count = max(parity_count, min(RETAINED_PARITY_COUNT, record.membership.parity_count))
     if parity_count == record.membership.parity_count or len(set(domains)) < MIN_EVACUATION_DOMAINS:
         return record
     return record.replace_membership(parity_count=parity_count)

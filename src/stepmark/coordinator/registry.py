@@ -74,6 +74,8 @@ class Registry:
         """Until when fragments avoid each node that has failed consecutive verifications."""
         self.start_time = 0.0
         """Of this coordinator."""
+        self.paused_seconds = 0.0
+        """The total that extend_deadlines has discounted."""
         self._removed: dict[str, tuple[float, Role, NodeInfo]] = {}
         """By name: the processes that have recently ended or timed out, with their last report."""
         self._removed_disks: dict[int, tuple[float, StorageReport]] = {}
@@ -265,6 +267,7 @@ class Registry:
 
     def extend_deadlines(self, seconds: float) -> None:
         """Discount time in which this process was paused and could hear nobody."""
+        self.paused_seconds += seconds
         for process_id in self._report_times:
             self._report_times[process_id] += seconds
             self._first_report_times[process_id] += seconds

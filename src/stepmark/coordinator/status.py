@@ -77,6 +77,7 @@ def add_leader_status(
         refused_spares=_describe_refused_spares(context, leader),
         prestart=_describe_prestart(context),
         is_evacuating=leader.is_evacuating and status.has_quorum,
+        has_recent_notice=leader.drains.plan.has_recent_notice and status.has_quorum,
         released_launchers=leader.evacuation.released_launchers,
         extra_agents=leader.formation.packing.agent_names,
         drain_error=_describe_drain_error(context, leader),

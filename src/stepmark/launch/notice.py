@@ -87,10 +87,10 @@ class Notice:
         self._status = last
         is_blocked = last.state == "waiting" or bool(last.drain_error)
         is_advancing = bool(
-            status and status.is_leader and (status.is_evacuating or not is_blocked)
+            status and status.is_leader and (_is_evacuating(status) or not is_blocked)
         )
         # Each retry of a last archive copy advances, so its failures add up.
-        may_reset = last.is_evacuating or not last.ended_launch_ids
+        may_reset = _is_evacuating(last) or not last.ended_launch_ids
         if not self._has_expired(now, is_advancing, may_reset):
             return None
         message = "no checkpoint could be committed after SIGTERM"
@@ -113,7 +113,7 @@ class Notice:
             return _add_failure(result) if has_data else result
         if status and status.appointed_coordinators and status.generation > final.generation:
             return _add_message(final, launcher.describe_unmoved_data("a new launch has begun"))
-        if not self._has_expired(now, bool(status and status.is_evacuating), may_reset=True):
+        if not self._has_expired(now, bool(status and _is_evacuating(status)), may_reset=True):
             return None
         if not (status and status.has_quorum):
             return _add_message(final, launcher.describe_unmoved_data("the job has no quorum"))
@@ -133,6 +133,11 @@ def choose_status(polled: JobStatus | None, relayed: JobStatus | None) -> JobSta
     if polled and relayed and polled.is_leader:
         return max(polled, relayed, key=lambda status: (status.generation, status.record_sequence))
     return relayed or polled
+
+
+def _is_evacuating(status: JobStatus) -> bool:
+    """The leader's wait for further notices ends by itself, and may be as long as the timeout."""
+    return status.is_evacuating or status.has_recent_notice
 
 
 def _add_message(status: JobStatus, message: str) -> JobStatus:

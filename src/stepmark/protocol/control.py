@@ -195,6 +195,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """The machines that got SIGTERM and are not drained yet. No redundancy counts them."""
     is_evacuating: bool = False
     """Data is moving from machines that got SIGTERM, whatever the state."""
+    has_recent_notice: bool = False
+    """The leader waits for further notices, or for a report of each other machine."""
     released_launchers: tuple[tuple[str, int], ...] = ()
     """After an outcome: the machine and launch id of those that may exit after their SIGTERM."""
     extra_agents: tuple[str, ...] | None = None
