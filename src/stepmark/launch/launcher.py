@@ -28,12 +28,15 @@ from stepmark.launch.serving import (
     start_repair_agent,
 )
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
+from stepmark.launch.wakeup import Wakeup
 from stepmark.protocol.control import ELECTION_MESSAGE, FINAL_STATES, Command, JobStatus
 from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.run_directory import write_job_id
 from stepmark.transport.sockets import Address
 
 POLL_SECONDS = 0.05
+RUNNING_POLL_SECONDS = 1.0
+"""While the job runs. A new status, SIGTERM or a node's exit ends that wait at once."""
 RELAY_POLL_SECONDS = 0.2
 TOTAL_POLLS_PER_SECOND = 200
 """Of all launchers, as long as each polls twice in a failure timeout."""
@@ -70,7 +73,10 @@ class SilentObserver:
 class _StatusPoller:
     """Polls in a thread, so that a silent coordinator does not delay the restart of a node."""
 
-    def __init__(self, plan: LaunchPlan) -> None:
+    def __init__(self, plan: LaunchPlan, notify: Callable[[], None] = lambda: None) -> None:
+        """The thread calls notify after status has changed."""
+        self._notify = notify
+        self._heartbeat_seconds = plan.job.heartbeat_seconds
         self.status: JobStatus | None = None
         self.quorum_time = time.monotonic()
         """When a leader with a quorum last gave a status."""
@@ -121,7 +127,10 @@ class _StatusPoller:
         """The coordinators are asked only while the relay has had no status for one interval."""
         client, reply_time = self.client, time.monotonic()
         while True:
-            self._poll_request.wait(min(self._interval, RELAY_POLL_SECONDS))
+            # The leader sends a running job's status at most once in a heartbeat.
+            is_steady = _is_running(self.status) and not self.commands
+            seconds = max(RELAY_POLL_SECONDS, self._heartbeat_seconds if is_steady else 0.0)
+            self._poll_request.wait(min(self._interval, seconds))
             is_requested = self._poll_request.is_set()
             self._poll_request.clear()
             if self._is_closed:
@@ -143,9 +152,11 @@ class _StatusPoller:
             is_present = bool(status and (status.has_quorum or status.state in FINAL_STATES))
             is_silent = was_silent or client.has_silent_coordinator()
             self.are_coordinators_gone = not (is_present or is_silent)
-            self.status = status
+            previous, self.status = self.status, status
             if status and status.has_quorum:
                 self.quorum_time = reply_time
+            if status is not previous:
+                self._notify()
         client.close()
         if self._relay:
             self._relay.close()
@@ -155,6 +166,10 @@ class _StatusPoller:
         client = self.client
         notice = next(map(client.address_command, self.commands), None) if client.job_id else None
         return self._relay.fetch_status(client.job_id, notice) if self._relay else None
+
+
+def _is_running(status: JobStatus | None) -> bool:
+    return bool(status and status.state == "running" and status.has_quorum)
 
 
 def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
@@ -201,12 +216,20 @@ def run_launch(
     keep_serving until SIGTERM, which also sets is_terminating.
     """
     is_terminating = is_terminating or threading.Event()
+
+    def handle_sigterm() -> None:
+        is_terminating.set()
+        wakeup.notify()
+
     with (
-        _handle_sigterm(is_terminating.set),
+        closing(Wakeup()) as wakeup,
+        _handle_sigterm(handle_sigterm),
         LogForwarder(observer.show_log_line, is_terminating) as logs,
-        closing(_StatusPoller(plan)) as poller,
+        closing(_StatusPoller(plan, wakeup.notify)) as poller,
     ):
         supervisor = Supervisor(plan.nodes + list_repair_agents(plan), logs.descriptor, plan.lease)
+        if plan.machine:  # A local launcher gets a new status in each POLL_SECONDS in any case.
+            supervisor.watch_wakeup(wakeup)
         launcher, exit_timeout = _identify_launcher(plan), 0.0
         try:
             with supervisor.call_in_polls(partial(poller.follow_coordinators, supervisor)):
@@ -269,8 +292,12 @@ def _wait_for_end(
     extra_agents = ExtraAgents(plan, supervisor)
     own_addresses = _list_own_addresses(plan)
     pause_monitor = PauseMonitor(_read_boot_time(), plan.job.failure_timeout)
+    status: JobStatus | None = None
     while True:
-        supervisor.poll_nodes(POLL_SECONDS, is_terminating.is_set())
+        timeout_seconds = POLL_SECONDS
+        if plan.machine and _is_running(status) and not is_terminating.is_set():
+            timeout_seconds = min(RUNNING_POLL_SECONDS, plan.job.retry_seconds)
+        supervisor.poll_nodes(timeout_seconds, is_terminating.is_set())
         pause_monitor.check_quorum(
             _read_boot_time(),
             has_quorum=bool((latest := poller.status) and latest.has_quorum),

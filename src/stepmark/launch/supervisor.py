@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CODE, SIGTERM_REPORT
+from stepmark.launch.wakeup import Wakeup
 from stepmark.protocol.config import DISK_FILE_COUNT, AgentMemory, NodeConfig, ProcessRole
 from stepmark.protocol.descendants import compute_tag, kill_tagged
 from stepmark.protocol.limits import describe_limit
@@ -136,6 +137,10 @@ class Supervisor:
         finally:
             self._poll_callback = None
 
+    def watch_wakeup(self, wakeup: Wakeup) -> None:
+        """Its notification ends the wait of poll_nodes."""
+        self._selector.register(wakeup, selectors.EVENT_READ, wakeup)
+
     def poll_nodes(self, timeout_seconds: float, is_terminating: bool = False) -> None:
         """Start the nodes that are due, and wait for one to exit."""
         if self._poll_callback:
@@ -152,7 +157,7 @@ class Supervisor:
         if now >= self._suspension_check_time:
             self._suspension_check_time = now + SUSPENSION_LIMIT_SECONDS / 20
             self._kill_suspended(now)
-        exited = [key.data for key, _ in self._selector.select(timeout_seconds)]
+        exited = self._wait_for_events(now, timeout_seconds)
         _kill_processes(exited)
         if exited:
             self._kill_suspended_relay()
@@ -193,6 +198,19 @@ class Supervisor:
     ) -> None:
         """End the nodes with these roles for good, by force after timeout_seconds."""
         self._stop_slots([s for s in self._slots if s.config.role in roles], timeout_seconds)
+
+    def _wait_for_events(self, now: float, timeout_seconds: float) -> list[_Slot]:
+        """Return the slots whose process has exited. The wait ends when a start or kill is due."""
+        deadlines = [slot.start_time for slot in self._slots if slot.process is None]
+        deadlines += [s.sigterm_time + SIGTERM_GRACE_SECONDS for s in self._slots if s.sigterm_time]
+        timeouts = [deadline - now for deadline in deadlines if deadline > now]
+        exited = []
+        for key, _ in self._selector.select(min([timeout_seconds, *timeouts])):
+            if isinstance(key.data, Wakeup):
+                key.data.clear()
+            else:
+                exited.append(key.data)
+        return exited
 
     def _stop_slots(self, slots: Sequence[_Slot], timeout_seconds: float) -> None:
         running = [slot for slot in slots if slot.process]

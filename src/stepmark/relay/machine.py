@@ -156,6 +156,15 @@ class RelayMachine:
         ]
         return max(replies, key=lambda entry: entry[0])[1] if replies else LauncherReply(None)
 
+    def has_running_job(self, now: float) -> bool:
+        """Whether a leader with a quorum has sent a running job's status within half a timeout."""
+        return any(
+            connection.status
+            and connection.status.state == "running"
+            and now - connection.status_time < self._config.failure_timeout / 2
+            for connection in self._connections.values()
+        )
+
     def set_seeds(self, seeds: Iterable[Address]) -> None:
         """seeds are the coordinators that the launcher knows. No working connection is closed."""
         connected = (address for address in self._seeds if address in self._connections)

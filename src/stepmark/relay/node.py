@@ -22,6 +22,8 @@ from stepmark.transport.sockets import Address
 from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 
 SEED_POLL_SECONDS = 0.1
+SLOW_SEED_POLL_SECONDS = 1.0
+"""While a leader names the coordinators. Wakeups slow the worker: see journal/step-tail.md."""
 LocalMessage = ProcessReport | AddressedReply | LauncherPoll
 LocalSender = Callable[[Received | Disconnected], None]
 _LOCAL_DECODER: msgspec.msgpack.Decoder[LocalMessage] = msgspec.msgpack.Decoder(LocalMessage)
@@ -75,6 +77,9 @@ class Relay:
         self._machine.set_seeds(seeds)
         self._execute_actions(())
 
+    def has_running_job(self) -> bool:
+        return self._machine.has_running_job(time.monotonic())
+
     async def _send_reports(self) -> None:
         while True:
             self._execute_actions(self._machine.handle_deadline(time.monotonic()))
@@ -125,9 +130,12 @@ class RelayNode:
 
     async def run(self, listener: socket.socket) -> None:
         await serve_channels(listener, self._credentials, self._serve_channel, self._tasks)
+        slow_seconds = min(SLOW_SEED_POLL_SECONDS, self._config.job.retry_seconds)
         while True:
             self._relay.set_seeds(self._config.read_coordinators())
-            await asyncio.sleep(SEED_POLL_SECONDS)
+            await asyncio.sleep(
+                slow_seconds if self._relay.has_running_job() else SEED_POLL_SECONDS
+            )
 
     def close(self) -> None:
         """A relay has no state that must outlast it."""
