@@ -803,3 +803,11 @@ These follow the simpler planner of [step-tail.md](step-tail.md), and have had n
 
 `test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded` allows 2,523 bytes instead of 2,501, because each of the record's objects has one more byte, `replaced_count`.
 The simulator's `Links` looks up a link's transfers in an index, with the same sums. Its storage nodes get the key that fences a write as an argument.
+
+### The suite's isolation
+
+| Test | Change |
+|---|---|
+| `test_slow_disk`, `test_pause_beyond_the_failure_timeout_is_no_slow_disk`, `test_fragment_is_redirected_or_the_code_is_narrowed` | They store fragments in `/dev/shm`, because a [busy disk failed them](test-suite.md#tests-that-depended-on-the-machine). Timeouts, sizes and assertions are unchanged. |
+| `is_job_module` of the state's unit tests | It no longer accepts the jobs of unrelated tests. |
+| `tests/known_bugs` | A script without `timing` runs up to three times, and fails its test only if the bug shows in none. |

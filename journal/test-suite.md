@@ -121,7 +121,41 @@ that, so the planner rightly moved nothing. The test is unchanged, and so assume
 A leftover job shared those cores in all runs but the last. A time limit over a round-robin order was rejected without a run, because
 the selection would depend on the machine. A marker on each test would need upkeep.
 
-## Overlapping the stages of CI
+## CI under 30 minutes
 
-`tests/known_bugs` takes about 3 minutes, of which one script waits for 135 s, so it now runs beside the platforms. `mypy` runs
-beside the main suite. The gain is projected to be 3 to 4 minutes; the whole of CI was not timed with the change.
+CI took about 37 minutes on 32 cores before its last stage: 19.5 for the main suite and 12.7 for the platforms. The known bugs were
+to add 4 to 6. All figures below were measured once, on 5 cores that other runs shared, so CPU time is given where it is known.
+
+**The unit tests of the state slowed down as their process aged.** Each test starts a loop up to 17 times, and a profile showed two costs
+that do not belong to the test.
+
+- Each start scans all unfrozen objects for the iterators around the batches. Libraries that a test imported, and the garbage
+  of earlier tests, were not frozen.
+- The tests' `is_job_module` accepted every imported `*_job` module of the suite, so each snapshot digested their globals. That is also how
+  [an unrelated job's function](bugs/freed_wrapper_exempts_other_object.md) appeared in a failure.
+
+| Change | Gain |
+|---|---|
+| Only the test's own jobs are job modules, and imported libraries are frozen | Four files on 3.14: 706 to 235 s of CPU time. The two were not timed apart. |
+| A collection after each test, which also keeps finalizers out of later tests | Not timed. Without it, a scan met 13,000 to 42,000 objects and took 2 to 8 ms. |
+| `OPENBLAS_THREAD_TIMEOUT` for the tests' processes | An import of NumPy on 5 cores: 0.35 to 0.13 s of CPU time. The spinning grows with the core count. Workers already had one thread. |
+| The known bugs and `mypy` run beside the simulation, which has no real time, and no longer beside the cluster tests | Projected: 3 minutes. The scripts take 1,500 s in total, and the longest 176 s. |
+| Libraries are compiled once, before the tests | Projected: under a minute for each of two stages |
+
+With these, `tests/unit` and `tests/fixtures` without `test_stored_runs.py` take 1,600 s of CPU time on 3.11. The whole of CI is projected at 25 minutes.
+
+| Rejected | Reason |
+|---|---|
+| Fewer seeded tests on the platforms | A wrong guess: those of the coordinator and the quorum take 26 s of CPU time. |
+| conda-forge's optimized Python 3.11 for the main suite | Imports of PyTorch took 1.9 to 2.0 s instead of 2.1 to 2.7, and a sample of 174 tests passed. But CI would then test another interpreter than `scripts/test` does. |
+| More pytest processes | A program test already uses 1.1 cores, so 24 of them nearly fill 32. |
+
+## Tests that depended on the machine
+
+Seven upload tests have a `failure_timeout` of 2 to 8 s, within which the real disk had to finish its `fsync` calls. With 4.5 s added to each call,
+all seven failed. That may be the unnamed failure in `tests/unit/parts` beside the known bugs. They now store their fragments in `/dev/shm`.
+
+The unit tests were also run in shuffled orders on 3.11, 3.14 and 3.15, and those of the network code with their process stopped for 0.6 s
+at random times. No assertion failed.
+
+`test_3000_checkpoints` has no room in its bound, but does not vary: with two hash seeds, all its records had the same sizes, of at most 2,501 bytes.
