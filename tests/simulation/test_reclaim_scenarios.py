@@ -175,6 +175,21 @@ def test_newest_state_is_redundant_two_uploads_after_a_loss(spare_count, setup_s
     assert newest_seconds < silence_seconds + 2 * upload_seconds
 
 
+@pytest.mark.parametrize("loss_seconds", [3.0, 3.7, 4.4, 5.1])
+def test_ranks_start_no_rewrites_just_before_the_checkpoint_that_replaces_them(loss_seconds):
+    """The snapshot may follow its request by more than the failure timeout."""
+    cluster = start_fleet(12, 11, segment_bytes=8)
+    PackingModel(cluster)
+    cluster.run_for(loss_seconds)
+    step = cluster.get_committed_step()
+    cluster.lose_host(cluster.find_leader().host)
+    while cluster.get_committed_step() == step:
+        assert cluster.loop.now < TIMEOUT_SECONDS
+        rewrites = (agent.machine.directive.rewrite for agent in cluster.list_nodes("agent"))
+        assert all(rewrite.key.kind == "output" for rewrite in rewrites if rewrite)
+        cluster.run_for(0.2)
+
+
 @pytest.mark.parametrize("phase", PHASES)
 def test_job_keeps_the_promises_of_notices_under_random_faults(phase):
     seeds = [

@@ -2,7 +2,8 @@
 
 The order is that of Priority, with a new checkpoint after the endangered objects. That restores
 the newest state's redundancy in one upload, and lets ranks move. No rewrite waits for a rank's
-code, or for longer than a failure timeout for a snapshot. See journal/repair-plan.md.
+code, or for longer than a failure timeout and two short steps for a snapshot.
+See journal/repair-plan.md.
 """
 
 from collections.abc import Callable
@@ -19,6 +20,8 @@ from stepmark.quorum.record import Checkpoint
 
 MIN_PARALLEL_REWRITES = 2
 """So many objects are rewritten in place of a new checkpoint, also without spares."""
+SNAPSHOT_STEP_COUNT = 2
+"""The ranks finish their step, and agree on the snapshot in the next one."""
 
 
 class RepairPolicy:
@@ -82,7 +85,7 @@ class RepairPolicy:
             group and (group.checkpoints.last_error or not group.is_running)
         )
         self._request_time = (self._request_time or now) if is_needed else None
-        is_uploading = is_needed and self._is_upload_expected(now, committer)
+        is_uploading = is_needed and self._is_upload_expected(now, committer, group)
         if (is_uploading and is_held) or (not is_stepping and self._is_downloading()):
             limits = limits._replace(start_priority=Priority.ENDANGERED)
             if drains.has_deadline or is_stopping:
@@ -140,8 +143,19 @@ class RepairPolicy:
         )
         return (usable_idle, usable_ranks) if usable_idle or usable_ranks else (idle, ranks)
 
-    def _is_upload_expected(self, now: float, committer: Committer) -> bool:
-        if now - (self._request_time or now) < self._context.config.failure_timeout:
+    def _get_snapshot_timeout(self, group: RankGroup | None) -> float:
+        """Rewrites that start just before the upload only delay it. Long steps are not awaited."""
+        timeout = self._context.config.failure_timeout
+        times = group.reports[0].step_times if group else None
+        limit = max(timeout, self._context.measurements.costs.latency_seconds / SNAPSHOT_STEP_COUNT)
+        if times and times.step_seconds <= limit:
+            return timeout + SNAPSHOT_STEP_COUNT * times.step_seconds
+        return timeout
+
+    def _is_upload_expected(
+        self, now: float, committer: Committer, group: RankGroup | None
+    ) -> bool:
+        if now - (self._request_time or now) < self._get_snapshot_timeout(group):
             return True
         if (attempt := committer.attempt) is None:
             return False
