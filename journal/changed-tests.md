@@ -811,3 +811,14 @@ The simulator's `Links` looks up a link's transfers in an index, with the same s
 | `test_slow_disk`, `test_pause_beyond_the_failure_timeout_is_no_slow_disk`, `test_fragment_is_redirected_or_the_code_is_narrowed` | They store fragments in `/dev/shm`, because a [busy disk failed them](test-suite.md#tests-that-depended-on-the-machine). Timeouts, sizes and assertions are unchanged. |
 | `is_job_module` of the state's unit tests | It no longer accepts the jobs of unrelated tests. |
 | `tests/known_bugs` | A script without `timing` runs up to three times, and fails its test only if the bug shows in none. |
+
+## The estimate from arrivals
+
+These follow [arrival-costs.md](arrival-costs.md), and have had no second reader.
+
+| Test | Change |
+|---|---|
+| The harness of `test_upload_mode.py`, and the two earlier tests of `test_upload_samples.py` | They build step logs instead of totals. Busy steps come first, and the tolerance is that of a float32. |
+| The two tests of jobs that are gated from their second checkpoint, and `test_interval_assumes_the_cost_of_the_preferred_mode` | They expect the first probe at the ninth checkpoint |
+| `test_one_straggler_does_not_decide_the_estimate`, `test_estimate_counts_the_expensive_half_of_the_uploads`, `test_repeated_choices_do_not_raise_the_weight_of_one_sample` | One more commit, because a delay is known one commit later. Their limits are unchanged. |
+| `test_churn_scenarios.py`, and the simulator's `RandomUploadModes` | The first also shrinks the new limit on latencies. The second also draws weights before a snapshot. |

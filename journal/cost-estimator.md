@@ -84,6 +84,8 @@ and a loss of 1 to 4%. The median over checkpoints still ignores a rare straggle
 
 ## The leader's estimate replaces it
 
+This section describes 0.5.0, whose `experiments/cost_estimators.py` simulated it. [The ranks' arrivals](arrival-costs.md) have since replaced its rules.
+
 On [the preemptible fleet](preemptible-fleet.md) the workers reported 3 s where C was 16 s. A worker trusted the delay of whole steps only after five checkpoints
 in its own process, and every interruption starts new processes. Until then it reported the delay of its own work, and the leader took the median rank's.
 Meanwhile the leader chose the upload mode from a second estimate of its own.

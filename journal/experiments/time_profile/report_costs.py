@@ -72,7 +72,7 @@ def iterate_costs(run):
             start = max((step for step in uploading if step < first), default=-1)
             end = min((step for step in uploading if step > busy[-1]), default=math.inf)
             before, after = [s for s in quiet if start < s < first], [s for s in quiet if busy[-1] < s < end]
-            mode = "local" if is_local else "gated" if event["gated_bytes"] else "paced"
+            mode = "local" if is_local else "gated" if event["gated_bytes"] or event["gated_seconds"] else "paced"
             yield event, mode, len(busy), compare_steps(steps, busy, (before[-MAX_BASELINE_STEPS:], after[:MAX_BASELINE_STEPS]))
 
 

@@ -285,3 +285,11 @@ def test_probe_that_gives_no_sample_is_not_repeated_at_once(was_hurried):
         job.run_commit(is_gated=False, was_hurried=is_probe and was_hurried)
         probe_count += is_probe
     assert 1 <= probe_count <= MAX_PROBE_COUNT
+
+
+def test_alternating_modes_each_get_their_own_delay():
+    job = Job(paced_costs=(7.6, 15.0))
+    for index in range(9):
+        job.run_commit(is_gated=index % 2 == 1)
+    estimates = [job.modes.estimate_delay(is_gated) for is_gated in (False, True)]
+    assert estimates == pytest.approx([7.6, 0.3], abs=1e-3)
