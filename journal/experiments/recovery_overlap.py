@@ -30,7 +30,7 @@ def run_bench(source_directory, seed, flags):
 def describe_fault(fault, events):
     end_time = fault["time"] + fault["recovery_seconds"]
     events = [event for event in events if fault["time"] < event["time"] < end_time]
-    commits = [event for event in events if event["event"] == "commit"]
+    commits = [event for event in events if event["event"] == "commit" and event.get("on_demand")]
     assignment_time = max(event["time"] for event in events if event["event"] == "assignment")
     kind = fault["kind"] + ("+adoption" if any(commit.get("adopted") for commit in commits) else "")
     return (
