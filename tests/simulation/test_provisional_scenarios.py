@@ -77,6 +77,22 @@ def test_spare_restores_an_adopted_part_during_the_commit():
     assert len(cluster.list_events("generation")) == 2
 
 
+@pytest.mark.parametrize("has_common_content", [False, True])
+def test_spare_restores_the_part_of_an_evicted_rank_during_the_commit(has_common_content):
+    cluster = start_cluster(has_common_content=has_common_content)
+    step, agent = get_set_step(cluster), find_agent(cluster, 1)
+    block_commit(cluster)
+    agent.worker.hangs_in_next_step = True
+    run_until_restored(cluster)
+    assert cluster.get_committed_step() == COMMITTED_STEP
+    heal_network(cluster)
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
+    assert find_agent(cluster, 1) is not agent
+    assert list_restart_steps(cluster) == [step]
+    assert [event["rank"] for event in cluster.list_events("download")][-1:] == [1]
+    assert len(cluster.list_events("generation")) == 2
+
+
 def test_aborted_commit_discards_the_restored_workers():
     cluster, agents = start_blocked_recovery()
     workers = [agent.worker for agent in agents]

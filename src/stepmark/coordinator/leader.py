@@ -532,10 +532,12 @@ class Leader:
             if drained.restores:
                 return drained.ranks, drained.restores
             return group.list_restores(now, self._list_spares()), None
-        if self._outcome or self.record.outcome or (self.set_commit.attempt and not adoption):
+        if self._outcome or self.record.outcome:
             return {}, None
-        if adoption and not is_last and (provisional := self._provisional.assignments):
-            return {k: p.assignment.rank for k, p in provisional.items()}, adoption.restores
+        if self.set_commit.attempt and self._provisional.assignments and not is_last:
+            return self._provisional.plan_downloads()
+        if self.set_commit.attempt and not adoption:
+            return {}, None
         ranks = list_preloads() | (group.list_restores(now, []) if group else {})
         return ranks, adoption.restores if adoption and not is_last else None
 

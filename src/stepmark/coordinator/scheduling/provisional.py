@@ -17,9 +17,10 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.commit_timeout import MINIMUM_TIMEOUTS
 from stepmark.coordinator.checkpoint.local_sets import SetCommit, SetPhase
+from stepmark.coordinator.checkpoint.uncommitted_parts import build_restores
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.formation import GroupFormation
-from stepmark.protocol.agent import AgentReport, Assignment, ProvisionalAssignment
+from stepmark.protocol.agent import AgentReport, Assignment, ProvisionalAssignment, Restore
 from stepmark.quorum.record import ControlRecord
 
 
@@ -35,6 +36,9 @@ class ProvisionalGroup:
         self._formation = formation
         self._set_commit = set_commit
         self._retry_time = -math.inf
+        self._restores: dict[int, Restore] = {}
+        """By rank. It is replaced, never changed."""
+        self._restored_attempt = 0
 
     def update_assignments(
         self, now: float, record: ControlRecord, draining: Collection[int], must_stop: bool
@@ -53,6 +57,27 @@ class ProvisionalGroup:
                     for key, assignment in predicted.items()
                 }
                 self.has_started = bool(self.assignments)
+
+    def plan_downloads(self) -> tuple[dict[int, int], dict[int, Restore]]:
+        """Return the rank of each agent that lacks a snapshot, and the parts that are stored.
+
+        A download overwrites buffers, so no agent whose snapshot is being committed gets one.
+        """
+        set_commit, attempt = self._set_commit, self._set_commit.attempt
+        assert attempt
+        keys = self.assignments.keys() - set_commit.snapshots.keys()
+        ranks = {key: self.assignments[key].assignment.rank for key in keys}
+        if set_commit.adoption:
+            return ranks, set_commit.adoption.restores
+        if self._restored_attempt != attempt.number:
+            self._restored_attempt, self._restores = attempt.number, {}
+        missing_ranks = set(ranks.values()).difference(self._restores)
+        if missing_ranks and (reports := set_commit.list_sealed_reports()):
+            uploads = {rank: reports[rank].upload for rank in missing_ranks}
+            parts = {rank: u.prepared for rank, u in uploads.items() if u and u.prepared}
+            if restores := parts and build_restores(self._context, reports, parts):
+                self._restores = self._restores | restores
+        return ranks, self._restores
 
     def confirm_assignments(
         self, record: ControlRecord, draining: Collection[int]
