@@ -85,3 +85,7 @@ alternation, and a group of 31 borrows nodes. Only plain doubling of the bytes w
 
 None is adopted. Each charges every checkpoint of every fleet of that size for a loss that `--failure-domain` prevents at no cost, and for a guess that racks have consecutive names.
 `test_small_fleet_survives_a_rack_that_no_failure_domain_names` stays an expected failure, and the manual has the first row.
+
+No placement can remove the row. If the rack is any 32 machines, it can hold nine holders of an object, which defeats a parity of 8. If it is 32 neighbours, an object of w fragments has
+on average 32w/N of them in a rack, so 32+8 needs N of at least 160 even with perfect spacing, and 24+8 needs 128. In general the bytes grow by N/(N-32), and at 64 machines or fewer, the rack takes the majority.
+What remains possible is the range from 160 to 300, whose price is in the table.

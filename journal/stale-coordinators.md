@@ -38,7 +38,7 @@ which must create a job. So no rule can tell the two apart without a further inp
 |---|---|
 | Wait until every entry of `--join` answers | The two domains may hold every entry. A first start would also wait for a dead host. |
 | Wait longer for an announcement | A partition has no bound. |
-| The archive | Only some jobs have one. Their second job already fails, because the archive has another owner. |
+| The archive | Only some jobs have one. Their second job already fails, because the archive has another owner. With `--from-archive`, the earlier job's [heartbeat](archive-heartbeat.md) now prevents its creation, if the two domains reach the store. |
 | `--create-deadline` | It works, and [now also ends a waiting host's consent](bugs/creation_after_deadline.md). Requiring it would break every documented first command. |
 
 The earlier job loses nothing. The second fails once the partition ends, now also after a failover.

@@ -1,4 +1,4 @@
-Status: open if a second disk is lost before the repair.
+Status: open if a second disk is lost before the repair, and the job needs both the clone and the original.
 
 # An ignored clone took the place of its original during a restart
 
@@ -19,9 +19,15 @@ that a replacement and a move need no operator.
 **Limit.** The clone still takes the node id if the original stays away for 3 T, or if a coordinator that has never heard the original commits first,
 as after a restart of all machines. Both look like a machine that was replaced by an old image. The job repairs the missing fragments, as for a lost disk.
 
-If another disk has lost its fragments by then, the job fails with `damaged beyond repair`, although the original has enough. Nothing is deleted on the original.
-A restart of the job without the clone resumes it: `test_displaced_original_supplies_the_fragments_that_its_clone_lacks`, whose case with the clone is an expected failure.
+If another disk had lost its fragments by then, the job failed with `damaged beyond repair`, although the original had enough.
 
 **Attempt.** `journal/experiments/displaced_original.py` sends the node's reads to the original, and lets that answer without a confirmation. Both of its scenarios still failed.
 The leader's check of the output asks the process that votes, and found it damaged. And once the clone had stored a checkpoint, the original hid that one instead.
 A fix needs two addresses for one holder, chosen for each fragment, in reads, confirmations and the leader's count of missing fragments.
+
+**Second fix.** A restart without the clone had always worked, so the leader now does the same. Before it fails a launch for lost fragments, it ignores the disk in use, admits the duplicate as an old image, and starts a generation.
+It tries each process once, and the ignored disk deletes nothing. The first version waited for the clone's report of missing fragments, and lost that race in one of two runs on real processes. The second follows the error itself, and resumed in all four runs whose setup had lost the fragments.
+
+**Its tests.** `test_displaced_original_supplies_the_fragments_that_its_clone_lacks` and the three after it. The fourth, which needs fragments of both disks, is the expected failure.
+
+**Its cost.** A hopeless launch with a duplicate fails one generation later, and the record may then name the duplicate.

@@ -69,6 +69,15 @@ def test_hosts_stay_separate_domains(set_kernels, boot_ids, clock_offsets):
     assert cluster.find_leader().get_status().redundancy == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize(
+    ("boot_ids", "clock_offsets", "redundancy"), [("aaabb", None, 0), ("aabcd", range(5), 1)]
+)
+def test_redundancy_counts_machines(set_kernels, boot_ids, clock_offsets, redundancy):
+    set_kernels(boot_ids, clock_offsets)
+    assert start_cluster(storage_nodes=5).find_leader().get_status().redundancy == redundancy
+
+
 def test_stored_job_with_too_few_machines_for_its_parity_still_commits(set_kernels):
     cluster = start_cluster(storage_nodes=5)
     set_kernels("aaabb")

@@ -15,6 +15,7 @@ from tests.simulation.job_copies import mount_copied_disk, run_copy
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     assert_no_commit,
+    block_rewrites,
     drop_writes_to,
     has_full_redundancy,
     heal_network,
@@ -568,7 +569,7 @@ def test_older_clone_replaces_an_original_that_stays_away():
     cluster.run_to_end()
 
 
-def displace_original(is_checkpoint_on_clone=False):
+def displace_original(is_checkpoint_on_clone=False, has_repairs=True):
     """Return a cluster whose third disk has lost its fragments, with the original and its clone."""
     cluster = start_cluster(step_count=60)
     original, damaged, _ = cluster.list_hosts("storage")
@@ -577,6 +578,8 @@ def displace_original(is_checkpoint_on_clone=False):
     if not is_checkpoint_on_clone:
         cluster.delete_fragments(damaged.disk, damaged.disk.fragments)
     cluster.hosts.remove(original)
+    if not has_repairs:
+        block_rewrites(cluster)
     cluster.relaunch_job()
     cluster.run_until(lambda: is_confirmed(clone))
     cluster.run_for(3 * FAILURE_TIMEOUT)
@@ -586,22 +589,45 @@ def displace_original(is_checkpoint_on_clone=False):
     return cluster, original, clone
 
 
-@pytest.mark.parametrize(
-    "has_clone",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=Violation, reason="clone_displaces_original"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_clone", [False, True])
 def test_displaced_original_supplies_the_fragments_that_its_clone_lacks(has_clone):
     cluster, _, clone = displace_original()
     if not has_clone:
         cluster.hosts.remove(clone)
+    cluster.relaunch_job()
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
+def test_original_supplies_a_checkpoint_that_the_ranks_cannot_restore_from_its_clone():
+    cluster, original, clone = displace_original()
+    for fragment, content in original.disk.fragments.items():
+        if fragment.key.kind == "output":
+            clone.disk.fragments[fragment] = content
+    cluster.relaunch_job()
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+    assert is_confirmed(original)
+
+
+def test_clone_that_has_the_needed_fragments_keeps_its_identity():
+    cluster, original, _ = displace_original(is_checkpoint_on_clone=True)
+    cluster.relaunch_job()
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+    assert not is_confirmed(original)
+
+
+def test_job_fails_and_deletes_nothing_if_neither_disk_has_the_fragments():
+    cluster, original, clone = displace_original()
+    cluster.delete_fragments(original.disk, original.disk.fragments)
+    expected_fragments = dict(clone.disk.fragments)
+    cluster.relaunch_job()
+    cluster.run_for(2 * LONG_WAIT_SECONDS)
+    assert "damaged beyond repair" in cluster.checker.newest.outcome.get_launch_outcome().message
+    assert clone.disk.fragments.items() >= expected_fragments.items()
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="clone_displaces_original")
+def test_job_resumes_with_its_output_on_the_original_and_its_checkpoint_on_the_clone():
+    cluster, _, _ = displace_original(is_checkpoint_on_clone=True, has_repairs=False)
     cluster.relaunch_job()
     cluster.run_until_step(cluster.get_committed_step() + 2)
 

@@ -4,10 +4,12 @@ import pytest
 
 from stepmark.protocol.control import Command
 from tests.simulation.archive_model import ARCHIVE_URL
-from tests.simulation.notice_faults import send_notice
+from tests.simulation.notice_faults import create_notice, send_notice
 from tests.simulation.reclaim_cluster import TIMEOUT_SECONDS
 from tests.simulation.signalled_command import SignalledCommand
 from tests.simulation.test_reclaim_scenarios import reclaim_hosts, start_fleet
+
+KNOWN_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def serve_fleet(machine_count, **fields):
@@ -82,3 +84,34 @@ def test_new_coordinator_moves_nothing_while_serving_machines_are_ended_one_by_o
         cluster.run_until(lambda host=host: not host.processes)
     record = cluster.checker.newest
     assert (len(record.voters), record.membership.parity_count) == (5, 2)
+
+
+@KNOWN_LIMIT
+def test_job_survives_a_notice_that_leaves_one_machine():
+    cluster = start_fleet(5, 2)
+    reclaim_hosts(cluster, cluster.hosts[1:])
+
+
+@KNOWN_LIMIT
+def test_job_survives_notices_that_arrive_while_its_commands_exit():
+    cluster = start_fleet(8, 2, step_count=12)
+    cluster.run_until(lambda: cluster.checker.newest.outcome, TIMEOUT_SECONDS)
+    reclaim_hosts(cluster, cluster.hosts[3:])
+
+
+@KNOWN_LIMIT
+def test_job_survives_more_simultaneous_losses_than_its_parity():
+    cluster = start_fleet(8, 2)
+    for host in cluster.hosts[-1 - cluster.checker.newest.membership.parity_count :]:
+        cluster.lose_host(host)
+    assert cluster.notices.is_resumable()
+
+
+@KNOWN_LIMIT
+def test_late_sigterm_to_the_last_two_machines_costs_no_redundancy():
+    cluster = start_fleet(5, 2)
+    for hosts in (cluster.hosts[2:], cluster.hosts[:2]):
+        for host in hosts:
+            cluster.send_command(create_notice(host))
+        cluster.run_for(4 * cluster.config.failure_timeout)
+    assert cluster.checker.newest.membership.parity_count == 2

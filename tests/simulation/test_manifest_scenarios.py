@@ -271,6 +271,17 @@ def test_restart_without_any_copy_of_a_file_names_it_and_deletes_nothing():
     cluster.run_to_end()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_job_resumes_without_any_copy_of_its_catalog():
+    cluster = start_cluster()
+    stop_and_shut_down(cluster)
+    for disk in (host.disk for host in cluster.list_hosts("storage")):
+        del disk.manifests[decode_envelope(disk.state.encoded_record, ControlRecord).catalog.digest]
+    cluster.relaunch_job()
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader()
+
+
 def relaunch_without_manifest(index, has_stopped=True):
     """Delete every copy of a checkpoint's manifest. Return the cluster and the other's step."""
     cluster = start_cluster()

@@ -16,6 +16,7 @@ from stepmark.agent.step_window import StepWindow
 from stepmark.agent.task_slot import TaskSlot
 from stepmark.agent.worker_state import WorkerState, describe_exit
 from stepmark.backoff import compute_backoff_seconds
+from stepmark.errors import CorruptionError
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import (
     EXTERNAL_KILL,
@@ -226,7 +227,9 @@ class AgentMachine:
         if is_current and damage and directive.restore and directive.assignment:
             step = directive.restore.step
             message = f"cannot restore the checkpoint of step {step}: {damage}"
-            self._failure = Failure(directive.generation, "fatal", step, message)
+            self._failure = Failure(
+                directive.generation, "fatal", step, message, error_type=CorruptionError.__name__
+            )
         return self._reconcile_state(now)
 
     def handle_verification_done(self, now: float, verified: bool) -> list[AgentAction]:

@@ -44,11 +44,11 @@ from stepmark.coordinator.writers.inputs import WriteInputs
 from stepmark.coordinator.writers.launch import LaunchWriter
 from stepmark.coordinator.writers.membership import MembershipWriter
 from stepmark.coordinator.writers.record import RecordWriter
-from stepmark.errors import StepmarkError
+from stepmark.errors import CorruptionError, StepmarkError
 from stepmark.protocol.agent import AgentReport, Restore
 from stepmark.protocol.control import Command
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
-from stepmark.quorum.messages import FragmentsConfirmed
+from stepmark.quorum.messages import FragmentsConfirmed, StorageReport
 from stepmark.quorum.proposer import Proposer
 from stepmark.quorum.record import Outcome
 
@@ -113,6 +113,8 @@ class Leader:
         self._profile_log = ProfileLog(context)
         self._outage_log = OutageLog(context)
         self._must_stop = False
+        self._duplicate: StorageReport | None = None
+        """The ignored disk that the next generation tries, in place of a failure of this one."""
         self._decision = OutcomeDecision(context, operations)
         self._writer = RecordWriter(
             LaunchWriter(context, self.formation),
@@ -187,7 +189,9 @@ class Leader:
                 self._advance_archive(now)
                 self._write_record(now)
         except StepmarkError as error:
-            self._fail_launch(str(error))
+            self._fail_launch(str(error), isinstance(error, CorruptionError))
+        if self._duplicate:
+            decision = LeaderDecision.START_GENERATION
         if self.group and self.group.is_running:
             ends = decision is not LeaderDecision.CONTINUE or self._outcome is not None
             self._profile_log.record_reports(
@@ -198,6 +202,9 @@ class Leader:
                 self._outage_log.observe_reports(exceptional, self.group.step)
         if decision is not LeaderDecision.RELEASE_LEADERSHIP:
             self._send_directives(now, is_last=decision is LeaderDecision.START_GENERATION)
+        if duplicate := self._duplicate:
+            self._duplicate = None
+            self._context.registry.exchange_duplicate(duplicate)
         return decision
 
     def _get_committer(self) -> Committer:
@@ -268,7 +275,8 @@ class Leader:
                 self.open_attempt = group.checkpoints.get_open_attempt(record, group.reports)
                 return LeaderDecision.START_GENERATION
             if diagnosis.cause == "fatal":
-                self._fail_launch(diagnosis.message)
+                error_types = (r.failure.error_type for r in group.reports if r.failure)
+                self._fail_launch(diagnosis.message, CorruptionError.__name__ in error_types)
             else:
                 self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
             return LeaderDecision.CONTINUE
@@ -425,7 +433,11 @@ class Leader:
         outcome = Outcome(state, message, blocking, reached_step=reached_step)
         self._decision.end_launch(self.record, outcome)
 
-    def _fail_launch(self, message: str) -> None:
+    def _fail_launch(self, message: str, lacks_fragments: bool = False) -> None:
+        if lacks_fragments and not (self._outcome or self.record.outcome):
+            self._duplicate = self._context.registry.find_untried_duplicate()
+            if self._duplicate:
+                return
         self._decision.fail_launch(self.record, message, bool(self.group and self.group.is_running))
 
     def _list_spares(self) -> list[int]:

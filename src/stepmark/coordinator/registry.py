@@ -80,6 +80,8 @@ class Registry:
         """By name: the processes that have recently ended or timed out, with their last report."""
         self._removed_disks: dict[int, tuple[float, StorageReport]] = {}
         """The same for storage nodes and witnesses, by node identity."""
+        self._displaced_process_ids: set[int] = set()
+        """Of the storage nodes whose identity exchange_duplicate has given to another disk."""
         self._process_counts: Counter[int] = Counter()
         """By launch id."""
         self._exited_verifiers: dict[int, int] = {}
@@ -193,6 +195,23 @@ class Registry:
     def list_proven_duplicates(self) -> list[StorageReport]:
         """Leave out a process that may be the predecessor or successor of the one in use."""
         return [report for report in self.duplicates.values() if not self._may_be_restart(report)]
+
+    def find_untried_duplicate(self) -> StorageReport | None:
+        """Return an ignored disk that may have fragments which its node's disk in use lacks."""
+        for report in self.list_proven_duplicates():
+            is_untried = report.info.process_id not in self._displaced_process_ids
+            if is_untried and report.node_id in self.storage and report.disk_is_healthy:
+                return report
+        return None
+
+    def exchange_duplicate(self, duplicate: StorageReport) -> None:
+        """Ignore the disk in use instead. duplicate then joins like any old image of that node."""
+        displaced = self.storage.pop(duplicate.node_id)
+        self._displaced_process_ids.add(displaced.info.process_id)
+        self.duplicates[displaced.info.process_id] = displaced
+        self._removed_disks.pop(duplicate.node_id, None)
+        self.storage_revision += 1
+        self._add_storage_report(duplicate)
 
     def set_known_record(self, record: ControlRecord) -> None:
         self._record, self.node_names = record, record.membership.node_names
@@ -352,6 +371,8 @@ class Registry:
 
     def _is_duplicate(self, report: StorageReport) -> bool:
         """Two disks must not vote as one node. The record's name wins, and else the first."""
+        if report.info.process_id in self._displaced_process_ids:
+            return True
         live = self.storage.get(report.node_id) or self.witnesses.get(report.node_id)
         is_known = live and live.info.process_id == report.info.process_id
         if self._record and not is_known and is_replaced(self._record, report):
