@@ -59,6 +59,40 @@ The estimate assumes the slowest link for every transfer.
 The seeds have one failure domain for each machine, no deltas, and at most 15 machines. Disks and CPUs cost no time. A loss that the leader has yet to notice excuses an exit,
 and so does a notice that arrives once the job's end is proposed.
 
+## A second reading of the checker
+
+A model that had not written the checker judged each time that `notice_deadline` had been widened. The sweeps that force two remaining machines, or a slow leader, patched `RandomReclaim._inject_faults`.
+
+| Widening | Verdict |
+|---|---|
+| Three round trips to the leader for each object of an agent | **Removed.** Without it, 160 seeds with a slow leader and 600 ordinary ones met the deadline, and used at most 80% of it. An agent does wait for the leader between rewrites, so a fleet with many small objects may need more. These seeds do not. |
+| 5 s, and later 15 s, if two machines remain | It hid no bug: the leader waits that long on purpose, so that SIGTERM to all machines costs no redundancy. The price is real, because a notice of under 15 s plus the transfer loses such a job. **Tightened:** it applies only to the notice, not again to each later fault, and is 5 s if a voter is lost. |
+| The exemption of an ended job that keeps two machines | **It hid a bug,** which is [fixed](bugs/ending_serving_machines_lowers_parity.md). Only a notice to a single machine is still exempt. |
+| The excuse of a loss that the leader had yet to notice, in `notice_exit` | **It hid a bug,** which is [fixed](bugs/served_job_releases_before_loss.md). Only a loss after the last notice is still excused. |
+
+The same reader tried the three last changes of the drains, which nobody had tested. A sweep of 96 seeds with two remaining machines found no violation in them.
+
+| Change | Result |
+|---|---|
+| `7c7dd0ca`: two machines get the data after 15 s | That equals a signalled command's own timeout, which ran during the wait once the job had an outcome. Commands now stay while the leader waits for notices. |
+| `9552cec8`: no vote moves for 15 s if the others have all data | No fault found. By reading, it can release serving machines once everything is readable without them, before their votes have moved. They then say to keep their `--dir`. |
+| `3259297f`: a serving command waits for the last notices | No fault found in it. Beside it, [a new leader shrank a served job](bugs/new_leader_shrinks_served_job.md). |
+
+The stricter checker found one bug in the new rule (seed 101,300,319): a third notice withdrew the release of two machines, which still counted as gone. They now count if they report again.
+
+## Losses that stay
+
+Each has an expected failure, in `test_last_machines_scenarios.py` unless another file is named.
+
+| Loss | Why |
+|---|---|
+| More machines than the parity, at once | Too few fragments remain. |
+| A notice that leaves one machine | Tried with `MIN_EVACUATION_DOMAINS = 1`: no object moved, because a code needs two domains. One machine is also no majority of three voters, and one voter would tolerate no old disk. |
+| Notices after the commands have begun to exit | The receivers exit too. Keeping them would keep every finished job's machines for a notice that may never come. |
+| The last two machines get SIGTERM over 15 s after the others | Until then the leader sees a reclaim, and [no choice of voters serves both](bugs/ending_serving_machines_lowers_parity.md). |
+| Every copy of the catalog (`test_manifest_scenarios.py`) | The record has only its digest, and nothing else says which manifests are committed. A majority of all nodes had synced it, so this exceeds the parity. |
+| Containers on two machines, or with a stepped clock (`test_container_scenarios.py`) | Merging the first [was tried, and lost more](bugs/two_containers_lose_data.md). The second reports what clones of a virtual machine report. |
+
 ## The time of a repair
 
 [experiments/repair_times.py](experiments/repair_times.py) loses one or two of 12 machines silently, with and without the leader's, and with a set-up of 0 or 90 s.

@@ -19,7 +19,6 @@ SLACK_TIMEOUTS = 2
 SLACK_ROUND_TRIPS = 12
 """A notice suffices if it lasts for TRANSFER_FACTOR transfers of the needed objects, and for
 these failure timeouts and round trips to the leader."""
-ROUND_TRIPS_PER_REWRITE = 3
 DETECTION_TIMEOUTS = 4
 """Until the leader has given up on a silent machine, or has been replaced."""
 IDLE_TIMEOUTS = 4
@@ -97,14 +96,13 @@ class NoticeChecker:
         """A fault may undo the transfers so far."""
         cluster = self._cluster
         seconds = (detection_timeouts + SLACK_TIMEOUTS) * cluster.config.failure_timeout
-        now, (transfer_seconds, round_count) = cluster.loop.now, self._estimate_transfer()
-        round_trip_count = SLACK_ROUND_TRIPS + ROUND_TRIPS_PER_REWRITE * round_count
-        seconds += round_trip_count * self._get_leader_delay()
+        now, transfer_seconds = cluster.loop.now, self._estimate_transfer_seconds()
+        seconds += SLACK_ROUND_TRIPS * self._get_leader_delay()
         self._fault = now, transfer_seconds
         self._safe_time = max(self._safe_time, now + seconds + TRANSFER_FACTOR * transfer_seconds)
 
-    def _estimate_transfer(self) -> tuple[float, int]:
-        """Return the time to read and store the needed objects, and their number for each agent."""
+    def _estimate_transfer_seconds(self) -> float:
+        """Return the time in which the remaining links can read and store the needed objects."""
         cluster, absent = self._cluster, self.list_leaving_nodes()
         objects = [
             s for s in list_resume_objects(self._record) if count_spare_fragments([s], absent) < 0
@@ -116,8 +114,7 @@ class NoticeChecker:
         agent_count = max(1, sum("agent" in host.roles for host in hosts))
         size = max(sizes, default=0)
         rounds = math.ceil(sum(sizes) / size / agent_count) if size else 0
-        seconds = rounds * size * (1 + expansion) / min(map(cluster.links.get_rate, cluster.hosts))
-        return seconds, math.ceil(len(sizes) / agent_count)
+        return rounds * size * (1 + expansion) / min(map(cluster.links.get_rate, cluster.hosts))
 
     def observe_commit(self, record: ControlRecord) -> None:
         """A notice must never be worse than a kill, which would have prevented this commit."""

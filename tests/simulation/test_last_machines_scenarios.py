@@ -41,6 +41,16 @@ def test_served_job_moves_to_two_machines(machine_count):
     reclaim_hosts(cluster, cluster.hosts[2:])
 
 
+def test_served_job_moves_to_two_machines_if_a_notice_overtakes_the_release_of_others():
+    cluster = serve_fleet(5)
+    *first, last = list_followers(cluster)[:3]
+    for host in first:
+        cluster.signal_host(host)
+    cluster.run_until(lambda: cluster.find_leader().get_status().released_launchers)
+    cluster.send_command(create_notice(last))
+    reclaim_hosts(cluster, [last])
+
+
 def test_stopping_job_moves_to_two_machines():
     cluster = start_fleet(5, 2)
     cluster.send_command(Command("stop"))

@@ -190,7 +190,7 @@ class Drains:
         evacuation = (
             self._choose_evacuation(record, chosen + forced_requests) if signalled else None
         )
-        if (is_stopping or record.outcome) and self._is_single_exit(signalled, evacuation):
+        if (is_stopping or record.outcome) and self._is_single_exit(now, signalled, evacuation):
             evacuation = None  # SIGTERM may be ending the commands one by one, whose disks stay.
         may_go_on = not (is_ending or (evacuation and self._lacks_storage(record, chosen)))
         if may_go_on and self._may_proceed(record, chosen):
@@ -218,7 +218,7 @@ class Drains:
         chosen = [drain for drain in chosen if drain not in recent]
         if self._may_leave_served_job(record, signalled):
             plan = self._create_plan(record, [drain for drain in chosen if drain.is_complete])
-            if not recent and self._have_nodes_reported(now, signalled):
+            if not recent and self._list_unconfirmed_nodes(now) <= signalled:
                 return plan._replace(signalled_nodes=signalled)
             return plan._replace(
                 signalled_nodes=signalled, has_deadline=True, has_recent_notice=True
@@ -237,14 +237,15 @@ class Drains:
             signalled_nodes=signalled, has_deadline=True, has_recent_notice=bool(recent)
         )
 
-    def _is_single_exit(self, signalled: Set[int], evacuation: str | None) -> bool:
+    def _is_single_exit(self, now: float, signalled: Set[int], evacuation: str | None) -> bool:
         """Whether one command waits, and its data could move to only two machines.
 
         A new leader takes the machines that have just exited for silent receivers.
         """
         nodes = self._registry.storage.keys()
         is_reduced = evacuation == "reduced" or len(nodes - signalled) < MINIMUM_VOTERS
-        waiting_count = len((nodes & signalled) - self._released_nodes)
+        exited = self._released_nodes & self._list_unconfirmed_nodes(now)
+        waiting_count = len((nodes & signalled) - exited)
         return is_reduced and waiting_count <= 1 and not self.plan.has_deadline
 
     def _may_leave_served_job(self, record: ControlRecord, signalled: Set[int]) -> bool:
@@ -259,15 +260,15 @@ class Drains:
             return False
         return self._survives_loss(record, signalled)
 
-    def _have_nodes_reported(self, now: float, signalled: Set[int]) -> bool:
-        """Whether the other storage nodes have outlived the last notice. A silent one times out."""
+    def _list_unconfirmed_nodes(self, now: float) -> set[int]:
+        """Return the storage nodes without a report since the last notice, which may be gone."""
         registry = self._registry
         notice_seconds = now - registry.paused_seconds - self._notice_time
-        return all(
-            registry.get_silence_seconds(now, report.info.process_id) < notice_seconds
+        return {
+            node
             for node, report in registry.storage.items()
-            if node not in signalled
-        )
+            if registry.get_silence_seconds(now, report.info.process_id) >= notice_seconds
+        }
 
     def _survives_loss(self, record: ControlRecord, signalled: Set[int]) -> bool:
         """Whether the other nodes have a majority and every object."""
