@@ -56,6 +56,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [gated-duration.md](gated-duration.md) | The duration of a gated upload, chosen by a model of the lost time |
 | [arrival-costs.md](arrival-costs.md) | The leader's estimate of C from all ranks' arrivals; fresher holders for gated uploads |
 | [gated-torch.md](gated-torch.md) | Gated uploads under DDP and FSDP2 |
+| [commit-tail.md](commit-tail.md) | Slow holders and starved senders in a commit that the job waits for; reading back on arrival |
 | [short-commits.md](short-commits.md) | Windows for the gated uploads of wide codes; commits of gigabytes |
 | [even-ranks.md](even-ranks.md) | Even ranks and large collectives, against 0.2.0 |
 | [slow-machines.md](slow-machines.md) | Keeping fragments off the slowest machines |

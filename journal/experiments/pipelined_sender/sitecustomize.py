@@ -56,8 +56,8 @@ class PipelinedSender(ObjectSender):
         copy.hash_ranges()
         self._free_copies.append(copy)
 
-    def _drop_slow_stream(self, seconds: float) -> bool:
-        return False
+    def send_fragments(self, slow_stream_seconds: float | None, spare_count: int) -> bytes | None:
+        return super().send_fragments(None, spare_count)
 
     def _finish_sends(self) -> None:
         while self._pending:

@@ -68,7 +68,9 @@ class ObjectSender(current.ObjectSender):
                     if (delay := min(delay, 0.0 if is_free else seconds)) <= 0:
                         self._send_round(group, is_free)
                         break
-                if slow_stream_seconds and self._drop_slow_stream(slow_stream_seconds):
+                if slow_stream_seconds and current.drop_slow_stream(
+                    self._streams, slow_stream_seconds
+                ):
                     slow_stream_seconds = None
         if self._gating:
             self._gating.due_time = self._get_due_time(self._code.share_size)

@@ -61,6 +61,25 @@ def test_groups_divide_the_nodes_whatever_joins_and_leaves(node_counts, rng):
         assert update_holder_groups(groups, node_ids, get_location, 8) == groups
 
 
+@pytest.mark.parametrize("node_count", [10, 80, 83, 90])
+def test_reserve_of_an_awaited_upload_is_in_the_group_of_its_holders(node_count):
+    locations = {node: Location(f"host{node}", f"host{node}") for node in range(1, node_count + 1)}
+    nodes = {}
+    for node, (host, domain) in locations.items():
+        info = NodeInfo(node, 1, host, host, domain, (host, 1))
+        nodes[node] = StorageReport(info, 1, node, 1, True, 1, 1, NO_VERSION, 0, False)
+    parity_count = 8 if node_count > 10 else 2
+    groups = update_holder_groups((), nodes.keys(), locations.get, parity_count)
+    storage = StorageMap(nodes, (), parity_count, None, holder_groups=groups)
+    for node in nodes:
+        placement = storage.get_placement(f"host{node}", (node - 1) / node_count)
+        node_ids = [holder.node_id for holder in placement.candidates]
+        group = next(group for group in groups or [nodes] if node_ids[0] in group)
+        own_ids = node_ids[: len(node_ids) - placement.borrowed_count]
+        assert own_ids == [node_id for node_id in node_ids if node_id in group][: len(own_ids)]
+        assert len(own_ids) >= min(42, len(group) - 1)
+
+
 @settings(max_examples=150, derandomize=True, deadline=None)
 @given(st.lists(st.integers(1, 40), min_size=2, max_size=12), st.booleans(), st.data())
 def test_every_choice_of_an_upload_survives_the_loss_of_its_domains(sizes, is_gated, data):

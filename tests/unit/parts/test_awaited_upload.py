@@ -6,9 +6,12 @@ import random
 import threading
 import time
 from contextlib import closing
+from functools import partial
 
 import pytest
 
+from stepmark.agent.actions import StartUpload
+from stepmark.agent.part_upload import PartUpload
 from stepmark.errors import CorruptionError
 from stepmark.parts import awaited_sender
 from stepmark.parts.blocks import BlockView
@@ -17,7 +20,7 @@ from stepmark.parts.object_check import check_object
 from stepmark.parts.streams import Stream
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.parts.upload import Uploader, _narrow_for_reserve
-from stepmark.protocol.agent import Holder, Placement
+from stepmark.protocol.agent import Holder, Placement, Seal, Snapshot
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.fragment_batches import create_batches, group_by_layout
 from stepmark.quorum.messages import ConfirmFragments
@@ -214,6 +217,29 @@ def test_silent_holder_times_out_without_a_spare(storage, release):
     intercept_write(storage.servers[2], "begin", release.wait)
     with pytest.raises(TransferError, match="storage-2: timed out"):
         upload_data(storage, holders=storage.holders[:3], failure_timeout=2.0)
+
+
+def test_output_is_stored_while_the_part_is_uploading(storage):
+    """No fragment of the part is synced until one of the output has been."""
+    part, output, has_output = BlockView(memoryview(DATA)), memoryview(b"output"), threading.Event()
+
+    def wait_for_output(write, fragment, *arguments, **options):
+        assert fragment.key.kind == "output" or has_output.wait(60.0)
+        write(fragment, *arguments, **options)
+        has_output.set()
+
+    for server in storage.servers.values():
+        server.store.write = partial(wait_for_output, server.store.write)
+    snapshot = Snapshot(GENERATION, 1, 1, len(DATA), 0, 0, len(output), True, False, {})
+    seal = Seal(compute_digest(part), compute_digest(BlockView(output)), b"", b"")
+    action = StartUpload(snapshot, seal, 0, 0, Placement(tuple(storage.holders[:3]), 2), None, None)
+    uploader = Uploader(CREDENTIALS, JobConfig(failure_timeout=60.0))
+    digests, transfer = part.compute_block_digests(), Transfer(JOB_ID, is_awaited=True)
+    upload = PartUpload(action, memoryview(DATA), digests, uploader, transfer, {})
+    prepared = upload.prepare_part(output)
+    assert prepared.stored_bytes == prepared.sent_bytes == 3 * (len(DATA) + len(output))
+    assert_intact(storage, prepared.base)
+    assert_intact(storage, prepared.output.stored)
 
 
 def test_older_generation_is_fenced(storage):
