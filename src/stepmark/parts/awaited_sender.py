@@ -205,9 +205,7 @@ class AwaitedSender:
             stream.unsent.append(memoryview(encode_frame(message)))
         elif self._code.is_parity(stream.number):
             offsets = range(start, end, self._range_bytes)
-            stream.unsent.append(
-                memoryview(b"".join([self._pop_parity(stream, o) for o in offsets]))
-            )
+            stream.unsent += (self._pop_parity(stream, offset) for offset in offsets)
         else:
             stream.unsent += self._code.list_data_ranges(stream.number, start, end)
         stream.sent_bytes = end
