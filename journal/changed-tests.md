@@ -822,3 +822,11 @@ These follow [arrival-costs.md](arrival-costs.md), and have had no second reader
 | The two tests of jobs that are gated from their second checkpoint, and `test_interval_assumes_the_cost_of_the_preferred_mode` | They expect the first probe at the ninth checkpoint |
 | `test_one_straggler_does_not_decide_the_estimate`, `test_estimate_counts_the_expensive_half_of_the_uploads`, `test_repeated_choices_do_not_raise_the_weight_of_one_sample` | One more commit, because a delay is known one commit later. Their limits are unchanged. |
 | `test_churn_scenarios.py`, and the simulator's `RandomUploadModes` | The first also shrinks the new limit on latencies. The second also draws weights before a snapshot. |
+
+## The commit's tail
+
+These follow [commit-tail.md](commit-tail.md), and have had no second reader.
+
+| Test | Change |
+|---|---|
+| The audit's probe of `_verify_batch` | Its ignored parameter is now a generation. It logs each real read, which for an awaited upload is the one on arrival. |

@@ -84,5 +84,5 @@ Against `baseline`:
 | The whole command, s | 44.2, 44.1, and over 55 (ended by a timeout) | 47.4, 47.9, 45.3 |
 | `commit_latency.finish_seconds` | 6.2, 3.9 | 7.8, 6.9, 6.6 |
 
-Every finished run had the model's output. The fixes may cost about 3 s at a job's end, but these runs are too few and too noisy to show that, and the cause was not sought.
+Every finished run had the model's output. The fixes may cost about 3 s at a job's end, but these runs are too few and too noisy to show that, and [later runs](commit-tail.md#a-regression-that-was-not-one) point to the disk.
 They give no figure for a step or a recovery.
