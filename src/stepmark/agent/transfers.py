@@ -19,6 +19,7 @@ from stepmark.agent.actions import (
 )
 from stepmark.agent.archive_tasks import ArchiveTaskRunner
 from stepmark.agent.buffer_files import BufferFiles, round_to_pages
+from stepmark.agent.pacing import MINIMUM_BYTES_PER_SECOND
 from stepmark.agent.part_upload import PartUpload
 from stepmark.agent.workspaces import BoundedWorkspace, BufferWorkspace, Spool, SpoolView
 from stepmark.backoff import compute_backoff_seconds
@@ -64,9 +65,14 @@ def create_transfer(
     return Transfer(directive.job_id, None if directive.has_deadline else bytes_per_second, gating)
 
 
+def _get_paced_rate(rewrite: Rewrite) -> float | None:
+    """The leader's rate follows the newest parts, which may be far smaller than a pinned one."""
+    return rewrite.bytes_per_second and max(MINIMUM_BYTES_PER_SECOND, rewrite.bytes_per_second)
+
+
 def _limit_write_rate(rewrite: Rewrite, transfer: Transfer) -> None:
     """The fragments take as long as the object at rewrite's rate, unless their receivers wait."""
-    if rate := rewrite.bytes_per_second:
+    if rate := _get_paced_rate(rewrite):
         source, replacement = rewrite.sources[0], rewrite.replacement
         rate *= len(replacement.numbers if replacement else source.holders) / source.data_count
         transfer.bytes_per_second = min(rate, transfer.bytes_per_second or rate)
@@ -262,7 +268,7 @@ class Transfers:
 
     def _create_paced_source(self, rewrite: Rewrite, serial_count: int = 1) -> FragmentSource:
         """serial_count fragments, one after another, take as long as the object at its rate."""
-        rate = rewrite.bytes_per_second
+        rate = _get_paced_rate(rewrite)
         rate = rate and rate * serial_count / rewrite.sources[0].data_count
         return PacedFragmentSource(self.source, rate)
 

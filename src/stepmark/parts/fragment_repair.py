@@ -32,6 +32,7 @@ def replace_fragments(
     A fragment that cannot be copied is encoded again from the result of download_object.
     """
     targets, holders = list(replacement.targets), dict[int, int]()
+    parity_count = len(stored.holders) - stored.data_count
     for number in replacement.numbers if replacement.may_copy else ():
         size = _get_fragment_size(stored, number)
         view, digest = allocate_view(size), None
@@ -39,10 +40,9 @@ def replace_fragments(
             digest = _read_fragment(source, stored, number, view, transfer)
         if digest is None:
             break
-        copy, code = replace(stored, digest=digest), ErasureCode(view, 1, 0)
+        copy, code = replace(stored, digest=digest), ErasureCode(view, 1, parity_count)
         holders |= uploader.upload_fragments(code, copy, [number], targets, transfer)
     if numbers := [number for number in replacement.numbers if number not in holders]:
-        parity_count = len(stored.holders) - stored.data_count
         code = ErasureCode(download_object(), stored.data_count, parity_count)
         holders |= uploader.upload_fragments(code, stored, numbers, targets, transfer)
     return stored.replace_holders(holders)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from stepmark.agent.actions import StartRewrite
+from stepmark.agent.pacing import MINIMUM_BYTES_PER_SECOND
 from stepmark.agent.transfers import Transfers
 from stepmark.parts.coding import compute_share_size
 from stepmark.parts.transfer import Transfer
@@ -14,6 +15,7 @@ from stepmark.protocol.agent import AgentDirective, FragmentReplacement, Placeme
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.gate import Gate
 from stepmark.quorum.record import ObjectKey
+from stepmark.storage.io_buffers import IO_BYTES
 from tests.cluster.faults.scenario import flip_bit
 from tests.unit.agent.test_repair_node import create_config
 from tests.unit.storage.fragment_cluster import (
@@ -68,13 +70,16 @@ def read_fragments(storage, stored):
 
 
 @pytest.mark.parametrize("may_copy", [False, True])
-@pytest.mark.parametrize("numbers", [(0,), (5,), (2, 4)])
+@pytest.mark.parametrize(
+    ("numbers", "rate"), [((0,), None), ((5,), 1e9), ((2, 4), None), ((1, 4), 1e9)]
+)
 @pytest.mark.parametrize("size", [1000, SIZE, (1 << 20) + 1])
-def test_new_fragments_equal_the_old_ones(storage, size, numbers, may_copy):
+def test_new_fragments_equal_the_old_ones(storage, size, numbers, rate, may_copy):
+    """With a rate, the writes are gated."""
     stored, files = store_object(storage, size)
     if numbers[-1] >= len(stored.holders):
         numbers = (1, 2)
-    result, total_bytes = run_repair(storage, stored, numbers, may_copy)
+    result, total_bytes = run_repair(storage, stored, numbers, may_copy, rate=rate)
     expected = stored.replace_holders({n: WIDTH + 1 + index for index, n in enumerate(numbers)})
     assert result.stored == expected
     assert [len(data) for data in read_fragments(storage, expected)] == list(map(len, files))
@@ -120,4 +125,5 @@ def test_paced_repair_waits_for_the_gates_of_its_sources(storage, monkeypatch, r
     timeouts = []
     monkeypatch.setattr(Gate, "wait_until_open", lambda _, seconds: timeouts.append(seconds))
     assert run_repair(storage, stored, (1,), False, rate=rate)[0].stored
-    assert timeouts == [0.2 * JobConfig().failure_timeout] * (2 * stored.data_count if rate else 0)
+    seconds = IO_BYTES * stored.data_count / MINIMUM_BYTES_PER_SECOND
+    assert timeouts == pytest.approx([seconds] * (2 * stored.data_count if rate else 0))
