@@ -13,7 +13,7 @@ stopped that job for 37 s and gained nothing. The target is steps that are 5% sh
 | Spares of a launch by steal time | 1.0 and 3.8% for minutes, then none | Simulated | Yes |
 | The spare of a lost rank by steal time | 0.02 to 0.2%; for 8 ranks 0.1 to 1.7% | Simulated | Yes |
 | One batch in a long job | 0 to 3.7% of a night | Simulated | Yes |
-| Repeated batches | No more than one, and down to -2.7% | Simulated | Removed |
+| Repeated batches | At most 0.3 points more than one, and down to -2.7% | Simulated | Removed |
 | Swaps at a recovery | 0 to 3.4% for minutes | Simulated | No |
 | A hand-over without a restart | 0, 2.6 and 5.1% on three traces | Simulated | No |
 
