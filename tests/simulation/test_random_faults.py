@@ -331,6 +331,10 @@ def test_job_with_extra_agents_keeps_every_promise_under_random_faults():
     assert any(event.name == "extra_agent" for result in results for event in result.events)
 
 
+def test_leader_outlasts_the_loss_of_every_agent_during_a_recovery_commit():
+    assert not run_seed(5_000_091).error
+
+
 def test_empty_disks_do_not_decide_which_history_is_the_jobs():
     assert run_seed(43_001_995).error is None
 

@@ -104,7 +104,7 @@ class ProvisionalGroup:
         reports = [agents.get(process_id) for process_id in self._set_commit.snapshots]
         if not all(report and report.worker_is_ready for report in reports):
             return False
-        setup_seconds = max(report.prestart.setup_seconds for report in agents.values())
+        setup_seconds = max((r.prestart.setup_seconds for r in agents.values()), default=0.0)
         return setup_seconds <= MINIMUM_TIMEOUTS * self._context.config.failure_timeout
 
 
