@@ -14,6 +14,7 @@ Names omit `test_`.
 | A changed archive | A writer can pass every check that a resume makes [without a key](archive-trust.md#limit). | `archive_that_was_changed_with_valid_checksums_is_refused` |
 | Adding to a listed mapped file | [Tried](bugs/mapped_array_progress_lost.md). `+= 1` and `= 1` leave the same bytes. | `repeated_step_adds_once_to_a_mapped_file_whose_writes_are_listed` |
 | A write to a listed constant's object | [Tried](bugs/listed_constant_copied.md): restoring into the constant broke four kinds of job. | `list_of_a_listed_constant_keeps_its_identity_after_a_write` |
+| A listed variable is rebound at the same address | These types allow [no weak reference](bugs/freed_wrapper_exempts_other_object.md). A strong one would close it, but keeps memory that the job frees, and was not built. | `listed_variable_that_is_rebound_at_the_same_address_is_compared` |
 | Steps that are read ahead | [Tried](bugs/collected_range.md). `[f(step) for step in steps]` is exact or not according to what `f` does. | `steps_that_a_comprehension_with_a_call_collects_are_refused` |
 | A program that is edited before its first run | An editor [looks like a child that generates it](bugs/generated_program_fails_recovery.md). | `program_that_is_edited_before_its_first_run_is_compared` |
 | Files behind a `TorchLoader` | Which files a dataset opens is known only by [running it for every record](bugs/torch_loader_accepts_changed_data.md), with its effects. Hashing all bytes of the named files is possible, but costs an epoch's reads at each launch, and was not built. | `change_of_a_file_that_no_variable_names_is_refused` |

@@ -17,3 +17,8 @@ block of a generator that the job drops, and most built-in iterators allow no we
 unchanged. The job has then listed that type in `process_local`, or it is a progress bar.
 
 **Tests.** `test_constant_is_not_named_after_a_wrapper_was_freed` and `test_object_with_the_id_of_a_freed_wrapper_is_checked`.
+
+**The same fault between phases.** A listed variable counted as not rebound if its id was unchanged, so a new value at the old address was
+not compared. A scalar is now held, and most other objects by a weak reference. A list, dict or tuple allows none, and one on an ndarray prevents
+`resize`. Holding those would keep a cache or a buffer that the job frees between phases, so they count by id and type.
+`test_listed_variable_that_is_rebound_at_the_same_address_is_compared` simulates the reuse, and its list is the expected failure.

@@ -1,8 +1,11 @@
 """A resume computes the same digests for the variables that the code between two phases sets."""
 
+import sys
+
 import numpy as np
 import pytest
 
+from stepmark.state.variables import phase_variables
 from tests.unit.state.helpers import LocalWorker, create_loop_state
 
 
@@ -103,3 +106,38 @@ def test_object_at_the_address_of_a_freed_iterator_is_not_taken_for_it():
         return begin_next_phase(worker)
 
     assert "constants" not in LocalWorker(0).run_job(train).digests
+
+
+class Setting:
+    def __init__(self, value):
+        self.value = value
+
+
+@pytest.mark.parametrize(
+    "create_value",
+    [
+        Setting,
+        float,
+        pytest.param(
+            lambda value: [value],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="freed_wrapper_exempts_other_object"
+            ),
+        ),
+    ],
+)
+def test_listed_variable_that_is_rebound_at_the_same_address_is_compared(create_value, monkeypatch):
+    def train(worker):
+        setting = create_value(0)
+        for _ in run_phase(worker, {}, process_local=["setting"]):
+            pass
+        setting = create_value(worker.generation)  # noqa: F841
+        return begin_next_phase(worker)
+
+    def get_address(value):
+        """All values of this type have one, as if the allocator had reused it."""
+        return 8 if type(value) is cls and sys._getframe(1).f_code.co_name in callers else id(value)
+
+    cls, callers = type(create_value(0)), ("create_identity_test", "<lambda>")
+    monkeypatch.setattr(phase_variables, "id", get_address, raising=False)
+    assert list_differing_names(train) == {"setting.value" if cls is Setting else "setting"}

@@ -1,7 +1,7 @@
 """Compares the job's variables with their digests from the start of the loop."""
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import filterfalse
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
@@ -18,7 +18,11 @@ from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.environment import EnvironmentCheck
 from stepmark.state.variables.exemptions import is_clock_reading, is_handle_class
 from stepmark.state.variables.mapped_files import MappedFiles
-from stepmark.state.variables.phase_variables import FinishedObjects, PhaseVariables
+from stepmark.state.variables.phase_variables import (
+    FinishedObjects,
+    PhaseVariables,
+    create_identity_test,
+)
 from stepmark.state.variables.reader import VariableReader
 from stepmark.state.variables.scopes import Scopes, Variable
 from stepmark.state.variables.shared_instances import SharedInstances
@@ -75,7 +79,7 @@ class VariableCheck:
         self.scopes = Scopes(is_job_module, is_released)
         self._wrapper_types: dict[int, type] = {}
         self._wrapper_keys: set[tuple[object, str]] = set()
-        self._final_ids: dict[tuple[object, str], int] = {}
+        self._identity_tests: dict[tuple[object, str], Callable[[object], bool]] = {}
         self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
@@ -187,8 +191,8 @@ class VariableCheck:
         They are listed, or reach the loop's iterators, whose ids other objects may now get.
         """
         self._wrapper_types = {}
-        self._final_ids = {
-            key: id(value)
+        self._identity_tests = {
+            key: create_identity_test(value)
             for key, name, value in self.scopes.list_variables()
             if self._declarations.covers_name(name) or key in self._wrapper_keys
         }
@@ -207,7 +211,9 @@ class VariableCheck:
             if f"{name}.".startswith(prefixes) and name in self._latest_digests
             if not is_clock_reading(value)
         }
-        reset_names = tuple(f"{name}." for key, name, _ in variables if key in previous._final_ids)
+        reset_names = tuple(
+            f"{name}." for key, name, _ in variables if key in previous._identity_tests
+        )
         return PhaseVariables(
             {name: reader.compute_digest(value) for name, value in values.items()},
             self._latest_digests,
@@ -219,8 +225,8 @@ class VariableCheck:
         reader = self._create_reader(graph)
 
         def has_changed(key: tuple[object, str], value: object) -> bool:
-            if key in self._final_ids:
-                return id(value) != self._final_ids[key]
+            if key in self._identity_tests:
+                return not self._identity_tests[key](value)
             if (baseline := self._baselines.get(key)) is None:
                 return True
             return (

@@ -1,7 +1,8 @@
 """The variables that the code between two phases sets. A resume must compute the same values."""
 
+import weakref
+from collections.abc import Callable
 from typing import Any, NamedTuple
-from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -45,14 +46,13 @@ class FinishedObjects:
 
     def __init__(self) -> None:
         self.graph = Graph("target")
-        self._objects: WeakValueDictionary[int, Any] = WeakValueDictionary()
+        self._objects = weakref.WeakValueDictionary[int, Any]()
 
     def add_state(self, graph: Graph) -> None:
         self.graph = graph
         members = [member for owner in graph.owners for member in owner.members.values()]
         for value in (*members, *(graph.objects[index] for (index,) in graph.references.values())):
-            # A weak reference would prevent an ndarray's `resize`.
-            if type(value).__weakrefoffset__ and type(value) is not np.ndarray:
+            if _allows_weak_reference(value):
                 self._objects[id(value)] = value
 
     def release_graph(self) -> None:
@@ -69,3 +69,22 @@ class FinishedObjects:
             return list(compute_state_digests([value]).items())
         except UsageError:  # Only an attribute can hold it.
             return None
+
+
+def create_identity_test(value: object) -> Callable[[object], bool]:
+    """It keeps only a scalar alive, because the job may free a large object between phases.
+
+    A list, dict, tuple or ndarray is known by its id and type, which another may get afterwards.
+    """
+    identity, cls = id(value), type(value)
+    if issubclass(cls, int | float | complex | str | np.number):
+        return lambda other: other is value
+    if _allows_weak_reference(value):
+        reference = weakref.ref(value)
+        return lambda other: type(other) is cls and other is reference()
+    return lambda other: type(other) is cls and id(other) == identity
+
+
+def _allows_weak_reference(value: object) -> bool:
+    """One would prevent an ndarray's `resize`."""
+    return bool(type(value).__weakrefoffset__) and type(value) is not np.ndarray
