@@ -35,7 +35,7 @@ The cells give the rank, among 480, that a signal gave to the machine that then 
 | **Bytes that its own upload sent in the first second** | **1, 2, 4, 6** | 0.68 to 0.75 |
 
 I had planned to leave starved machines out of the placement. Leaving out a tenth, by any earlier signal, misses the worst machine in one or two of the four commits, and
-the others then receive more. So the sender decides during the upload. The last row partly reflects the late start that this change removes.
+the others then receive more. So the sender decides during the upload. The first commit is counted from 1.3 s, when its bytes began. The last row partly reflects the late start that this change removes.
 
 ## What changed
 
@@ -45,7 +45,7 @@ the others then receive more. So the sender decides during the upload. The last 
 |---|---|---|
 | Holders read back on arrival | **Measured** on 48 VMs: 0.52 to 0.57 s from the last upload to the commit became 0.15 to 0.24. | The reads fall into the busy phase: 0.1 s of CPU time. See below for what they no longer find. |
 | A stalled holder's fragment moves | A holder with an eighth of the bandwidth: see the table below | One fragment |
-| An overloaded holder's fragments move | Two slow machines: see the table below | Half a fragment for each move |
+| An overloaded holder's fragments move | Two slow machines: see the table below, which includes the row above | Half a fragment for each move |
 | The code narrows to keep three holders in reserve | No move leaves the holder group, so it adds no set of holders. | 31+8 to 29+8 instead of 32+8: 0.6 to 2% more bytes. 22+6 instead of 24+6: 1.8%. |
 | Independent streams, no thread for a pooled connection, normal priority, the output beside the part | Not measured apart | Data is encrypted from memory instead of the cached stripe: 5% of all CPU time in a profile of ten machines, and 20 to 30% of the sender's. |
 | A holder waits 1 s, not 0.1 s, for a whole batch | Not measured. A stream of a wide code needs 0.15 s for one, so its end woke the thread for each packet. | |
@@ -59,10 +59,20 @@ The simulator does not model the early read.
 `experiments/commit_tail.py` **measured** the uploads alone, in network namespaces whose sent and received bytes share one rate. Up to 64 processes share five cores and write
 to no disk, so this tests the decisions and not the product's speed. The versions alternated. The cells are the last sender's seconds in each run.
 
-| Case | Before | After |
-|---|---|---|
-| 32 equal machines, 200 MB | 8.1, 8.1, 8.0 | 8.0, 9.2, 8.6 |
-| The same, with two machines at 0.4 and 0.5 of the rate | 25.8, 25.2, 22.0 | 13.2, 13.0, 15.0 |
+| Case | Before | After | Bytes for each byte, after |
+|---|---|---|---|
+| 32 equal machines of 200 MB, 24+6 | 8.1, 8.4, 8.1 | 8.6, 8.5, 8.1 | 1.28 |
+| The same, with two machines at 0.4 and 0.5 of the rate | 25.2, 16.9, 26.4 | 15.0, 15.1, 17.0 | 1.35 |
+| Their median sender | 12.7, 11.1, 12.3 | 8.8, 8.8, 8.6 | |
+| 4 senders of 400 MB to 32 holders | 1.31, 1.13, 1.15 | 1.24, 1.25, 1.23 | 1.27 |
+| The same, with one holder at an eighth of the bandwidth | 6.83, 6.46, 6.50 | 1.48, 1.66, 1.42 | 1.30 |
+| 13 machines of 40 to 760 MB, 8+2 | 7.45, 7.43, 7.40 | 6.87, 6.86, 7.40 | 1.25 |
+| 10 machines of 400 MB, 8+2 | 3.67, 3.65, 3.66 | 3.64, 3.63, 3.63 | 1.25 |
+| The same, with one machine at half the rate | 7.24, 7.23, 7.23 | 7.22, 7.22, 7.22 | 1.25 |
+
+The slow holder now makes the upload 1.19, 1.33 and 1.15 times as long, against an aim of 1.25 and 5.2 to 5.7 times before. The machine at 0.4 needs 9.1 s for its own
+bytes alone. Three other runs of nearly the same code gave it 12.5 to 13.2 s, and one gave the equal machines 9.2 s. I did not find the cause of that spread.
+States of gigabytes were not measured.
 
 ## On 48 machines
 

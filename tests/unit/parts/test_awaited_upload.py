@@ -190,11 +190,12 @@ def test_slow_holder_is_kept_if_its_replacement_stalls(storage, release, monkeyp
     has_replacement = threading.Event()
     intercept_write(storage.servers[1], "sync", has_replacement.wait)
     intercept_write(storage.servers[6], "begin", lambda: (has_replacement.set(), release.wait()))
-    monkeypatch.setattr(
-        awaited_sender.AwaitedSender,
-        "_find_stalled_holder",
-        lambda sender, _: sender.streams[0] if sender.streams[0].phase == "closing" else None,
-    )
+
+    def find_stream(sender, _streams):
+        stream = sender.streams[0]
+        return stream if stream.delivered_bytes == stream.size else None
+
+    monkeypatch.setattr(awaited_sender.AwaitedSender, "_find_stalled_holder", find_stream)
     stored = upload_data(storage, holders=storage.holders[:6], failure_timeout=1e6)
     assert stored.holders == PLACEMENT_HOLDERS and has_replacement.is_set()
     assert_intact(storage, stored)
