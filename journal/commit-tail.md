@@ -46,7 +46,7 @@ the others then receive more. So the sender decides during the upload. The first
 | Holders read back on arrival | **Measured** on 48 VMs: 0.52 to 0.57 s from the last upload to the commit became 0.15 to 0.24. | The reads fall into the busy phase: 0.1 s of CPU time. See below for what they no longer find. |
 | A stalled holder's fragment moves | A holder with an eighth of the bandwidth: see the table below | One fragment |
 | An overloaded holder's fragments move | Two slow machines: see the table below, which includes the row above | Half a fragment for each move |
-| The code narrows to keep three holders in reserve | No move leaves the holder group, so it adds no set of holders. | 31+8 to 29+8 instead of 32+8: 0.6 to 2% more bytes. 22+6 instead of 24+6: 1.8%. |
+| The code narrows to keep three holders in reserve | No move leaves the holder group, so it adds no set of holders. | 31+8 to 29+8 instead of 32+8: 0.6 to 2% more bytes. 22+6 instead of 24+6: 1.8%. 16+6 instead of 19+6: 4.5%. |
 | Independent streams, no thread for a pooled connection, normal priority, the output beside the part | Not measured apart | Data is encrypted from memory instead of the cached stripe: 5% of all CPU time in a profile of ten machines, and 20 to 30% of the sender's. |
 | A holder waits 1 s, not 0.1 s, for a whole batch | Not measured. A stream of a wide code needs 0.15 s for one, so its end woke the thread for each packet. | |
 
@@ -72,7 +72,6 @@ to no disk, so this tests the decisions and not the product's speed. The version
 
 The slow holder now makes the upload 1.19, 1.33 and 1.15 times as long, against an aim of 1.25 and 5.2 to 5.7 times before. The machine at 0.4 needs 9.1 s for its own
 bytes alone. Three other runs of nearly the same code gave it 12.5 to 13.2 s, and one gave the equal machines 9.2 s. I did not find the cause of that spread.
-States of gigabytes were not measured.
 
 ## On 48 machines
 
@@ -86,6 +85,24 @@ One **measured** run of each version had 44 ranks of 400 MB, 32+8, and no badly 
 | Bytes for each byte | 1.25 | 1.29 |
 
 The whole gain there is the read-back's. Most senders moved two fragments off healthy holders, which the final rules were written to prevent.
+
+## On 68 starved machines, and on ten
+
+One **measured** run of each version, with the final rules and with the other changes to recovery of that time. The hosts' steal differed between the runs.
+
+| 64 ranks of 400 MB | 0.5.0 | After |
+|---|---|---|
+| Commit, s | 9.28, 8.92, 10.56, 8.46 | 8.63, 6.92, 7.95, 5.70 |
+| The median sender ends | 5.43, 4.88, 5.37, 4.23 | 5.33, 5.12, 5.76, 4.19 |
+| The last sender ends | 8.34, 7.92, 8.79, 7.58 | 8.21, 6.61, 7.23, 5.32 |
+| From then to the commit | 0.94, 1.00, 1.77, 0.88 | 0.42, 0.31, 0.72, 0.38 |
+| Bytes for each byte | 1.31, 1.31, 1.25, 1.25 | 1.39, 1.40, 1.29, 1.29 |
+
+Senders used nearly their whole reserve, 2.5 to 2.9 moves each, mostly for the same eight machines. The last senders were still among those, and received 170 to 320 MB instead of
+about 500. They sent at about 70 MB/s while they received, and at up to 190 afterwards. A larger reserve or an earlier move might gain another second, and was not tried.
+
+Nine ranks of 0.2 to 1.8 GB on ten machines have no reserve, and sent equal bytes. Their commits took 24.9 and 14.5 s before, and 17.2 and 10.6 s after. The first of those had twice the steal
+of the others, so this shows only that the change costs nothing there.
 
 ## What failed
 
