@@ -80,6 +80,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [notices.md](notices.md) | Moving data before a signalled machine exits |
 | [signalled-commands.md](signalled-commands.md) | When a command that got SIGTERM exits, and what it says |
 | [repair-plan.md](repair-plan.md) | One measure and one plan for repairs and evacuations |
+| [fragment-repairs.md](fragment-repairs.md) | Repairing single fragments, and what is left to the next commit |
 | [packed-ranks.md](packed-ranks.md) | Several ranks on a surviving machine |
 | [stragglers.md](stragglers.md) | When to wait and when to evict |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job; store outages; the observed failure rate |

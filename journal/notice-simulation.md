@@ -104,7 +104,7 @@ One upload takes 14.4 s, so the aim of 20 s plus two uploads is 49 s. Once two r
 | One spare takes the rank | 4 | 21 to 98 | 90 to 176 | 21 to 24 | 36 to 53 |
 | Six spares | 8 | 21 to 173 | 85 to 173 | 21 to 23 | 36 to 52 |
 
-Two cases miss the aim, by 3 and 4 s. Both lose the leader's machine, whose successor counts the absence from its own start.
+Two cases miss the aim, by 3 and 4 s. Both lose the leader's machine, whose successor counts the absence from its own start. [Both meet it now.](fragment-repairs.md)
 
 ## The testers' leads
 

@@ -64,7 +64,4 @@ Nothing was measured at full size, and no change's gain was measured alone.
 - Replaced objects stay on disk until the ranks run.
 - Each machine with `--agents 0` has one more process.
 
-## For later speed work
-
-A rewrite still reads and stores a whole object to replace one fragment, and an agent runs one at a time. Copying only the leaving fragment would divide an evacuation's bytes by
-about twice the code's width. It would be another kind of task under the same plan and measure. A drain also still waits for the older checkpoint that its own held one has superseded.
+[Later work](fragment-repairs.md) replaces single fragments, and leaves a retiring checkpoint to the next commit.
