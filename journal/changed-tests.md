@@ -830,3 +830,11 @@ These follow [commit-tail.md](commit-tail.md), and have had no second reader.
 | Test | Change |
 |---|---|
 | The audit's probe of `_verify_batch` | Its ignored parameter is now a generation. It logs each real read, which for an awaited upload is the one on arrival. |
+
+## Missing gradients
+
+This follows [resize_refuses_unread_gradients](bugs/resize_refuses_unread_gradients.md), and has had no second reader.
+
+| Test | Change |
+|---|---|
+| The case `catch_error` of `test_use_of_a_missing_gradient_is_refused` | It catches the error of an optimizer's step. An addition that the step then clears affects no result, and is now accepted. |

@@ -19,4 +19,5 @@ operation is refused. Between steps it is removed, and a snapshot lists its tens
 with the right sums at its earlier 2. A job that clears first finished at 3.
 
 **Cost.** The new ranks together read the old gradients once. The refusal comes in a step, after the count has changed. If that step is not the
-first, going back needs the pinned old checkpoint. A parameter that no optimizer clears must get its gradient from the function.
+first, going back needs the pinned old checkpoint.
+See also [resize_refuses_unread_gradients](resize_refuses_unread_gradients.md).

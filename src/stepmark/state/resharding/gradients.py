@@ -1,13 +1,14 @@
 """The gradients that a function in `reshard` does not provide. This module imports torch.
 
 A checkpoint does not show whether its gradients are partial sums, or those of an applied update.
-The later steps do: they may clear them, but any other use is refused.
+The later steps do: they may clear them, but a read is refused. A sum with one is missing too.
 """
 
 from collections.abc import Collection
 from typing import Any, NamedTuple
 
 import torch
+from torch.optim import Optimizer
 
 from stepmark.errors import MismatchError
 from stepmark.state.resharding.module_nodes import list_entries
@@ -66,8 +67,10 @@ class GradientGuard:
             if torch.is_tensor(objects.get(origin))
         ]
         self._initial_gradients = {id(t): t.grad for t in _select_leaves(objects.values())}
+        self._optimizers = [o for o in objects.values() if issubclass(type(o), Optimizer)]
         self._is_in_step = False
         self.refused_key: str | None = None
+        self.accumulated_ids: set[int] = set()
 
     def add_value(
         self, key: str, value: Any, kinds: dict[str, int], restored_origins: Collection[str]
@@ -93,7 +96,7 @@ class GradientGuard:
         return {self._origins.find_path(tensor) or "": key for key, tensor in self._missing}
 
     def begin_step(self) -> None:
-        self._is_in_step, self._initial_gradients = True, {}
+        self._is_in_step, self._initial_gradients, self.accumulated_ids = True, {}, set()
         self._missing = [missing for missing in self._missing if missing.tensor.grad is None]
         for missing in self._missing:
             tensor: Any = missing.tensor
@@ -115,8 +118,16 @@ class GradientGuard:
         for _, tensor in self._missing:
             tensor.grad = None
         # The step may have caught the error. A resume could not find a tensor without an origin.
-        if (key := self.refused_key or self.list_missing_keys().get("")) is not None:
+        key = self.refused_key or self.list_missing_keys().get("") or self._find_partial_sum_key()
+        if key is not None:
             raise _create_error(key)
+
+    def _find_partial_sum_key(self) -> str | None:
+        """A later update would read the sum, unless the state's optimizers omit its tensor."""
+        groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
+        optimized_ids = {id(tensor) for group in groups for tensor in group["params"]}
+        ids = self.accumulated_ids & optimized_ids if groups else self.accumulated_ids
+        return next((key for key, tensor in self._missing if id(tensor) in ids), None)
 
 
 class _Placeholder(torch.Tensor):
@@ -144,6 +155,9 @@ class _Placeholder(torch.Tensor):
             return cls(first.missing, first.guard)
         if function is _aten.is_same_size.default:
             return arguments[0].shape == arguments[1].shape
+        if function is _aten.add_.Tensor and type(arguments[1]) is not cls:  # As in `backward`.
+            first.guard.accumulated_ids.add(id(first.missing.tensor))
+            return first
         if function not in (_aten.zero_.default, _aten._foreach_zero_.default):
             first.guard.refused_key = first.missing.key
             raise _create_error(first.missing.key)

@@ -38,7 +38,7 @@ def resize_model(parts, run_first_step, function=lambda old: old[0], create=crea
 
 def catch_error(state):
     with contextlib.suppress(MismatchError):
-        accumulate(state)
+        create_optimizer(state).step()
     state["model"].zero_grad()
 
 
@@ -47,6 +47,8 @@ def catch_error(state):
     [
         accumulate,
         catch_error,
+        lambda state: (accumulate(state), create_optimizer(state).step()),
+        lambda state: torch.zeros(1, 2).add_(state["model"].weight.grad),
         lambda state: create_optimizer(state).step(),
         lambda state: nn.utils.clip_grad_norm_(state["model"].parameters(), 1),
         lambda state: state["model"].weight.grad.data.norm(),
@@ -67,6 +69,8 @@ def test_use_of_a_missing_gradient_is_refused(use, accumulating_rank):
         lambda state: create_optimizer(state, foreach=True).zero_grad(set_to_none=False),
         lambda state: state["model"].zero_grad(set_to_none=False),
         lambda state: state["model"].weight.grad.data.zero_(),
+        lambda state: (accumulate(state), state["model"].zero_grad()),
+        lambda state: (accumulate(state), state["model"].zero_grad(set_to_none=False)),
     ],
 )
 def test_step_that_begins_by_clearing_the_gradients_is_accepted(clear):
@@ -90,6 +94,20 @@ def test_gradient_stays_missing_through_steps_and_a_resume(is_cleared):
             elif step > 1:
                 accumulate(state)
         assert state["model"].weight.grad.tolist() == [[2, 4]]
+
+
+@pytest.mark.parametrize("name", ["unused", "weight"])
+def test_step_may_accumulate_a_gradient_that_no_optimizer_reads(name):
+    def create_optimized_state(*_):
+        model = create_state()["model"]
+        return {"model": model, "optimizer": torch.optim.SGD([getattr(model, name)], 0.5)}
+
+    parts = save_ranks(2, create_optimized_state, accumulate)
+    functions = dict.fromkeys(["model", "optimizer"], lambda old: old[0])
+    options = {"create_functions": lambda *_: functions, "run_first_step": accumulate}
+    refusal = pytest.raises(MismatchError, match="had gradients")
+    with refusal if name == "weight" else contextlib.nullcontext():
+        assert len(resize_ranks(parts, 3, create_optimized_state, **options)) == 3
 
 
 def test_gradients_of_zero_are_kept():
