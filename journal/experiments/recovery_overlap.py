@@ -34,7 +34,7 @@ def describe_fault(fault, events):
     assignment_time = max(event["time"] for event in events if event["event"] == "assignment")
     kind = fault["kind"] + ("+adoption" if any(commit.get("adopted") for commit in commits) else "")
     return (
-        f"{kind}: R {fault['recovery_seconds']:.2f},"
+        f"{kind} of rank {fault['rank']}: R {fault['recovery_seconds']:.2f},"
         f" commit {sum(commit['commit_latency_seconds'] for commit in commits):.2f},"
         f" after the assignment {end_time - assignment_time:.2f}"
     )
