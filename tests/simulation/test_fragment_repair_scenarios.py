@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from stepmark.coordinator.checkpoint import replacement
 from stepmark.protocol.control import Command
 from tests.simulation.notice_checker import count_spare_fragments, list_resume_objects
 from tests.simulation.scenario_steps import find_agent, list_holders
@@ -112,3 +113,32 @@ def test_repeated_absences_leave_a_bounded_number_of_fragments_on_former_holders
         counts.append(Counter(f.key for h in cluster.hosts for f in h.disk.fragments)[key])
     assert max(counts) <= len(first.holders) + first.data_count
     assert counts[-1] == 0
+
+
+def repair_during_absence(cluster):
+    """Cut a holder off until rank 0's part is repaired. Return the old key's fragments."""
+    stored = get_part(cluster, -1)
+    busy = [find_agent(cluster, rank).host for rank in range(2)] + cluster.list_coordinator_hosts()
+    host = next(host for _, host in list_holders(cluster, stored) if host not in busy)
+    pairs = cluster.partition_network([host])
+    cluster.run_until(lambda: get_part(cluster, -1) != stored, REPAIR_SECONDS)
+    cluster.network.partitions.remove(pairs)
+    cluster.run_for(10.0)
+    return [f for host in cluster.hosts for f in host.disk.fragments if f.key == stored.key]
+
+
+def test_repair_leaves_no_fragment_on_a_former_holder_if_the_disks_are_half_full():
+    cluster = start_job(14)
+    size = sum(c.object_summary.stored_bytes for c in cluster.checker.newest.checkpoints)
+    for node in cluster.list_nodes("storage"):
+        node.machine.capacity_bytes = 2 * size // 14
+    cluster.run_for(10.0)
+    assert repair_during_absence(cluster) == []
+
+
+def test_fragments_on_former_holders_take_a_bounded_fraction_of_the_disks(monkeypatch):
+    monkeypatch.setattr(replacement, "MAX_REPLACED_DISK_FRACTION", 0.0)
+    cluster = start_job(14)
+    width = len(get_part(cluster, -1).holders)
+    assert len(repair_during_absence(cluster)) == width + 1
+    assert repair_during_absence(cluster) == []

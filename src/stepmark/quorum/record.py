@@ -90,6 +90,8 @@ class ObjectSummary(NamedTuple):
     node_ids: frozenset[int]
     bytes_by_attempt: dict[tuple[int, int], int]
     """With parity."""
+    replaced_bytes: int
+    """Of the fragments that repairs have replaced, which their former holders may still have."""
 
     @property
     def stored_bytes(self) -> int:
@@ -98,12 +100,17 @@ class ObjectSummary(NamedTuple):
 
 def summarize_objects(objects: Iterable[StoredObject]) -> ObjectSummary:
     layouts, sizes = set(), defaultdict[tuple[int, int], int](int)
+    replaced_bytes = 0
     for key, stored in {stored.key: stored for stored in objects}.items():
         data_count, holders = layout = stored.data_count, stored.holders
         layouts.add(layout)
         sizes[key[:2]] += stored.size * len(holders) // data_count if holders else 0
+        if stored.replaced_count:
+            replaced_bytes += stored.size * stored.replaced_count // data_count
     node_ids = frozenset[int]().union(*(holders for _, holders in layouts))
-    return ObjectSummary(frozenset(sizes), frozenset(layouts), node_ids, dict(sizes))
+    return ObjectSummary(
+        frozenset(sizes), frozenset(layouts), node_ids, dict(sizes), replaced_bytes
+    )
 
 
 class Share(Struct, frozen=True, array_like=True, gc=False):

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from stepmark.coordinator.checkpoint.compaction import find_segments_to_merge
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.repair_scope import choose_repair_scope
+from stepmark.coordinator.checkpoint.replacement import has_capacity_for_replacements
 from stepmark.coordinator.checkpoint.retention import find_retiring_steps
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_loss_accepted
@@ -62,6 +63,7 @@ class RepairPlan(NamedTuple):
     """The checkpoints that the next commit is expected to retire."""
     deferred_holders: Set[int] = frozenset()
     """Of their objects that are at risk, and not lost."""
+    may_replace_fragments: bool = True
 
     @property
     def is_widening(self) -> bool:
@@ -151,6 +153,7 @@ def create_repair_plan(
             if storage.is_at_risk(s) and not storage.is_lost(s)
             for n in s.holders
         },
+        not repairs or has_capacity_for_replacements(record, nodes),
     )
 
 

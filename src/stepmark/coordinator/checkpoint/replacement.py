@@ -9,8 +9,29 @@ from itertools import chain
 
 from stepmark.coordinator.checkpoint.candidates import REDIRECT_CANDIDATES
 from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.retention import count_checkpoint_bytes
 from stepmark.protocol.agent import FragmentReplacement
-from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.quorum.proposer import LiveNodes
+from stepmark.quorum.record import ControlRecord, StoredObject, summarize_objects
+
+MAX_STORED_DISK_FRACTION = 0.25
+"""Of the storage nodes' capacity. A node that returns needs room for a second share of the data."""
+MAX_REPLACED_DISK_FRACTION = 0.05
+"""The limit of the milestones does not count the fragments on former holders."""
+
+
+def has_capacity_for_replacements(record: ControlRecord, nodes: LiveNodes) -> bool:
+    """If not, each repair stores a whole object, which deletes all fragments of the old key."""
+    # The storage nodes of one host may share its disk. A node that has just started reports 0.
+    reports = sorted(nodes.values(), key=lambda report: report.capacity_bytes)
+    capacity = sum({r.info.address[0]: r.capacity_bytes for r in reports}.values())
+    outputs = summarize_objects(record.iterate_output_objects())
+    stored_bytes = outputs.stored_bytes + count_checkpoint_bytes(record.checkpoints)
+    summaries = (outputs, *(checkpoint.object_summary for checkpoint in record.checkpoints))
+    return (
+        stored_bytes <= MAX_STORED_DISK_FRACTION * capacity
+        and sum(s.replaced_bytes for s in summaries) <= MAX_REPLACED_DISK_FRACTION * capacity
+    )
 
 
 def plan_replacement(

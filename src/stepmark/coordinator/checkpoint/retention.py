@@ -61,7 +61,7 @@ def count_stored_bytes(objects: Iterable[StoredObject]) -> int:
     return sum(o.size * len(o.holders) // o.data_count for o in distinct if o.holders)
 
 
-def _count_checkpoint_bytes(checkpoints: Sequence[Checkpoint]) -> int:
+def count_checkpoint_bytes(checkpoints: Sequence[Checkpoint]) -> int:
     """Of the checkpoints that reuse an attempt's objects, only the one with the most bytes counts.
 
     The result is too low if they reuse different ones. An exact one would decode every manifest.
@@ -75,7 +75,7 @@ def _count_checkpoint_bytes(checkpoints: Sequence[Checkpoint]) -> int:
 
 def _has_capacity(context: CoordinatorContext, record: ControlRecord, added: Checkpoint) -> bool:
     kept = [c for c in record.checkpoints if c.pinned or c.is_milestone]
-    size = count_stored_bytes(record.iterate_output_objects()) + _count_checkpoint_bytes(kept)
+    size = count_stored_bytes(record.iterate_output_objects()) + count_checkpoint_bytes(kept)
     # The milestone, the newest checkpoints, and an attempt in progress.
     size += (record.get_keep_count() + 2) * added.object_summary.stored_bytes
     # The storage nodes of one host may share its disk. A node that has just started reports 0.

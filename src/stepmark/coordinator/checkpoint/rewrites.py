@@ -364,7 +364,8 @@ class Rewrites:
             self._context.config.archive_url or record.index.archive_url
         )
         replacement = None
-        if repair.priority <= Priority.OLDER and sources[0].key not in self._failed_replacements:
+        may_replace = self.plan.may_replace_fragments and repair.priority <= Priority.OLDER
+        if may_replace and sources[0].key not in self._failed_replacements:
             replacement = plan_replacement(record, storage, sources[0])
         rate = limits.bytes_per_second if _may_be_paced(repair, storage) else None
         return Rewrite(key, sources, repair.sizes, holders, url, offset, replacement, rate)
