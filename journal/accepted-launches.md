@@ -27,7 +27,7 @@ that record. Undoing a promise or an acceptance on some machines but not on othe
 the next leader would reuse the generation, so one version would have two contents. Agreeing on the undo needs another durable write, whose last message can be lost too.
 
 A local launcher holds every vote and outlives every node, so it can undo a launch. It does so only if the launch has changed more than the ballot. It keeps hard links
-before the start, and restores them unless a pin, a commit or an archive copy came between. Files return first and are deleted last, so after a crash each disk has what both of its votes name.
+before the start, and restores them unless a pin, a commit or an archive copy came between. Files return first and are deleted last, so after a crash every vote has the files that it names. The next launch [completes the undo](bugs/crash_during_undo_blocks_job.md).
 For every other refusal, that would link all fragments at each launch, reuse a generation in the logs, and drop the refusal from `status`, to gain nothing that a command can show.
 
 Repairs do not wait for the acceptance, because a set-up may take an hour. So a refused launch of `node` commands that has other machines or domains than the record may move votes and fragments.

@@ -21,6 +21,7 @@ from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.launch.colocation import register_failure_domain
+from stepmark.launch.undo import complete_undo
 from stepmark.parts.archive import read_import_record
 from stepmark.parts.archive_heartbeat import check_import_destination
 from stepmark.parts.external_directory import check_local_destination, normalize_url
@@ -249,6 +250,7 @@ def plan_local_cluster(
         check_import_destination(job.archive_destination)
     run_dir = _lock_run_directory(resources, run_dir, job, is_local=True)
     lease = _acquire_lease(resources, run_dir)
+    complete_undo(run_dir)
     token_file = run_dir / TOKEN_NAME
     if not token_file.exists():
         replace_file(token_file, secrets.token_hex(32).encode())

@@ -11,9 +11,10 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from stepmark.errors import StepmarkError
-from stepmark.files import replace_file, sync_directory
+from stepmark.files import sync_directory
 from stepmark.launch.launcher import Observer
 from stepmark.launch.plan import LaunchPlan
+from stepmark.launch.undo import BACKUP_NAME, INTENT_NAME, undo_launch
 from stepmark.protocol.control import JobStatus
 from stepmark.quorum.envelope import FORMAT_VERSION
 from stepmark.reader.job import Job
@@ -24,7 +25,7 @@ from stepmark.reader.run_directory import (
     list_node_directories,
     read_format_version,
 )
-from stepmark.storage.backups import link_node_files, restore_node_files
+from stepmark.storage.backups import link_node_files
 from stepmark.storage.control_files import STATE_FILE
 from stepmark.transport.handshake import Credentials
 
@@ -41,8 +42,8 @@ class UpgradeBackup:
     def __init__(self, plan: LaunchPlan, observer: Observer) -> None:
         self._plan, self._observer, run_dir = plan, observer, plan.run_dir
         self._kept = run_dir / KEPT_NAME
-        self._complete = run_dir / f".{KEPT_NAME}"
-        self._partial = run_dir / f".{KEPT_NAME}.partial"
+        self._complete = run_dir / BACKUP_NAME
+        self._partial = run_dir / f"{BACKUP_NAME}.partial"
         self._deletion: threading.Thread | None = None
         self._exists = self._is_current = False
         """A backup that is not current precedes an earlier launch of this release."""
@@ -71,6 +72,8 @@ class UpgradeBackup:
         is_obsolete = status.state == "finished" or self._has_committed(status)
         if status.state == "failed" and status.is_refusal and self._is_current:
             is_obsolete = is_obsolete or self._restore_files()
+            if (self._plan.run_dir / INTENT_NAME).exists():  # The next launch needs the backup.
+                return None
         if is_obsolete or not _has_earlier_format(self._complete):
             self._start_deletion()
         if self._deletion:
@@ -122,14 +125,10 @@ class UpgradeBackup:
         try:
             if _describe_contents(self._complete) != _describe_contents(run_dir):
                 return False
-            restore_node_files({path: run_dir / path.name for path in saved})
-            with suppress(FileNotFoundError):
-                replace_file(run_dir / CREATED_NAME, (self._complete / CREATED_NAME).read_bytes())
+            undo_launch(run_dir, self._added_directories)
         except (OSError, StepmarkError) as error:
             logger.warning("cannot undo the refused launch in %s: %s", run_dir, error)
             return False
-        for path in self._added_directories:
-            shutil.rmtree(path, ignore_errors=True)
         return True
 
     def _start_deletion(self) -> None:

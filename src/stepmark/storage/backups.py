@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 
 from stepmark.files import create_directory, replace_file, sync_directory
@@ -47,10 +47,10 @@ def link_node_files(data_dir: Path, new_dir: Path) -> None:
     sync_directory(new_dir)
 
 
-def restore_node_files(data_dirs: Mapping[Path, Path]) -> None:
-    """Put back what link_node_files has kept in each key. No node of the job may be running.
+def restore_node_files(data_dirs: Mapping[Path, Path], added_dirs: Collection[Path]) -> None:
+    """Put back what link_node_files has kept in each key, and delete added_dirs.
 
-    After a crash, each disk has its old or its new vote, and the files that both votes name.
+    No node of the job may be running. After a crash, every vote has the files that it names.
     """
     pairs = [(old / n, new / n) for old, new in data_dirs.items() for n in _DIRECTORY_NAMES]
     for saved_dir, directory in pairs:
@@ -65,6 +65,12 @@ def restore_node_files(data_dirs: Mapping[Path, Path]) -> None:
         for name in (STATE_FILE, COMMITTED_FILE):
             if (saved_dir / name).exists():
                 replace_file(data_dir / name, (saved_dir / name).read_bytes())
+    for data_dir in filter(Path.is_dir, added_dirs):
+        for name in (COMMITTED_FILE, STATE_FILE):
+            (data_dir / name).unlink(missing_ok=True)
+        sync_directory(data_dir)
+    for data_dir in added_dirs:
+        shutil.rmtree(data_dir, ignore_errors=True)
     for saved_dir, directory in pairs:
         for path in directory.glob("*"):
             if not (saved_dir / path.name).exists():
