@@ -773,7 +773,7 @@ Another unit test failed once on Python 3.14 while `tests/known_bugs` ran beside
 |---|---|
 | `test_refused_upgrade_keeps_the_earlier_files` | Replaced by `test_refused_upgrade_leaves_the_earlier_files`, which requires the files in place instead of in `before-upgrade`. A new test requires that backup of `node` commands. |
 | The script `refused_upgrade_converts_run` | It holds, and is replaced by those tests. |
-| `test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity[0.0]` | **Weaker, and needs a second reader.** It signalled three of five machines at once, and required that nothing move. That is also a reclaim, which the manual promises to survive. Each signal now follows the previous exit, with the leader at four positions. A new test requires full redundancy if the last two follow within 15 s. |
+| `test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity[0.0]` | **Weaker.** It signalled three of five machines at once, and required that nothing move. That is also a reclaim, which the manual promises to survive. Each signal now follows the previous exit, with the leader at four positions. A new test requires full redundancy if the last two follow within 15 s. |
 | The simulator's `notice_deadline` and `notice_exit` | Stricter: see [the second reading](notice-simulation.md#a-second-reading-of-the-checker). |
 
 ## Wrong results and new refusals
@@ -788,7 +788,7 @@ Another unit test failed once on Python 3.14 while `tests/known_bugs` ran beside
 
 ## The steps' tail
 
-These follow the simpler planner of [step-tail.md](step-tail.md), and have had no second reader.
+These follow the simpler planner of [step-tail.md](step-tail.md).
 
 | Test in `test_move_gains.py` | Change |
 |---|---|
@@ -814,7 +814,7 @@ The simulator's `Links` looks up a link's transfers in an index, with the same s
 
 ## The estimate from arrivals
 
-These follow [arrival-costs.md](arrival-costs.md), and have had no second reader.
+These follow [arrival-costs.md](arrival-costs.md).
 
 | Test | Change |
 |---|---|
@@ -825,7 +825,7 @@ These follow [arrival-costs.md](arrival-costs.md), and have had no second reader
 
 ## The commit's tail
 
-These follow [commit-tail.md](commit-tail.md), and have had no second reader.
+These follow [commit-tail.md](commit-tail.md).
 
 | Test | Change |
 |---|---|
@@ -833,8 +833,31 @@ These follow [commit-tail.md](commit-tail.md), and have had no second reader.
 
 ## Missing gradients
 
-This follows [resize_refuses_unread_gradients](bugs/resize_refuses_unread_gradients.md), and has had no second reader.
+This follows [resize_refuses_unread_gradients](bugs/resize_refuses_unread_gradients.md).
 
 | Test | Change |
 |---|---|
 | The case `catch_error` of `test_use_of_a_missing_gradient_is_refused` | It catches the error of an optimizer's step. An addition that the step then clears affects no result, and is now accepted. |
+
+## A second reading of the changes since `1428026`
+
+A model that wrote none of them read every changed or deleted test, which covers the sections from "The restore during a recovery's commit" to here.
+
+| Test | Verdict |
+|---|---|
+| `test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity[0.0]` | Obsolete in part. The leader sees the same events as in `test_served_job_moves_to_two_machines`, so the parity must fall to 1. **Tightened:** nothing ran the old trigger with disks that stay. `test_ending_three_of_five_serving_machines_together_lowers_the_parity_until_they_return` does, and requires a redundancy of 1, and of 2 once they serve again. |
+| The script `refused_upgrade_converts_run` | **Tightened:** it also checked the earlier release's archive, which its replacements did not. `test_refused_upgrade_leaves_the_earlier_archive` requires the same bytes. |
+| `test_refused_upgrade_leaves_the_earlier_files`, `describe_job` | Strict: they compare more files |
+| `test_rank_of_a_short_job_leaves_a_slow_machine[1.5]` | The limit of 10 steps is obsolete, because a move now waits until the loss has paid for it. **Tightened** from 200 steps to 115, the step of the move in this deterministic replay. |
+| The other tests of `test_move_gains.py` | The expected maximum and the short job's gain are obsolete. The estimate is still bounded on both sides, and the longer jobs are stricter. |
+| `test_paused_agent_blocks_the_commit_only_until_its_deadline`, `worker_model.py` | Strict: the deadline and the step are the same, and every start that reaches the job's code is checked |
+| `notice_deadline`, `notice_exit` | Strict: every allowance and exemption is the same or smaller |
+| `test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded` | Strict: 22 more bytes cannot hide a growth over 3,000 checkpoints |
+| The three upload tests in `/dev/shm` | Strict: each injects its own fault, and none asserts anything of the real disk |
+| Three runs of a script in `tests/known_bugs` | It hides no bug. A fixed one still fails its test. |
+| `test_upload_mode.py`, `test_upload_samples.py` | Strict, apart from the two intended changes: the probe at the ninth checkpoint, and no estimate before the second commit |
+| The added shard, the deletion vector | Strict: two expected failures now require a refusal. The first is skipped without fanotify. |
+| The changed schedule, and the cases `ticket` and `url` | The refusal at the resume is obsolete. The new tests require the exact result or a refusal, and a snapshot without the text. |
+| The case `catch_error` of `test_use_of_a_missing_gradient_is_refused` | Strict: a caught error still ends in the refusal |
+| The audit's probe, `is_job_module`, `Links`, `test_churn_scenarios.py` | Strict: no assertion has changed |
+| Not listed above: `test_second_wave_of_notices_leaves_two_machines_with_a_majority`, `test_displaced_original_supplies_the_fragments_that_its_clone_lacks` | Strict: each has one expected failure less |

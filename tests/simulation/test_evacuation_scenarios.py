@@ -404,6 +404,19 @@ def test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity(
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 
+def test_ending_three_of_five_serving_machines_together_lowers_the_parity_until_they_return():
+    cluster = start_machines(5, 2, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    for host in cluster.hosts[:1:-1]:
+        send_notice(cluster, host, reclaim_host=cluster.cut_power)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.run_until(lambda: not any(host.processes for host in cluster.hosts[2:]))
+    check_redundancy(cluster, cluster.checker.newest, 1)
+    serve_job(cluster)
+    check_redundancy(cluster, cluster.checker.newest, 2)
+
+
 def test_sigterm_to_the_last_two_serving_machines_within_three_timeouts_costs_no_redundancy():
     cluster = start_machines(5, 2, step_count=14)
     cluster.run_to_end()

@@ -61,7 +61,7 @@ def test_long_job_does_not_keep_returning_to_slow_machines(monkeypatch):
     assert result.net_gain_seconds > 0.015 * 30 * 3600
 
 
-@pytest.mark.parametrize(("slowness", "latest_step"), [(1.5, 200), (2.0, 10)])
+@pytest.mark.parametrize(("slowness", "latest_step"), [(1.5, 115), (2.0, 10)])
 def test_rank_of_a_short_job_leaves_a_slow_machine(slowness, latest_step, monkeypatch):
     monkeypatch.setattr(move_replay, "SPARSE_PLAN_STEPS", 5)
     trace = generate_trace(0)
