@@ -26,7 +26,7 @@ needs_write_tracking = pytest.mark.skipif(
 def has_fanotify():
     (writes := OwnWrites()).watch_directories([directory := tempfile.mkdtemp()])
     Path(directory, "probe").touch()
-    names = writes.read_names()
+    names = writes.read_entries()
     writes.close()
     shutil.rmtree(directory)
     return bool(names)

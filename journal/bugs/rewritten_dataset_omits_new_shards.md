@@ -44,4 +44,3 @@ has the other case. `test_shard_that_a_child_process_of_a_step_adds_is_read_or_r
 
 **Limit.** Without a privilege, the kernel names no other process, so a child looks like a stranger. An object store names no writer at all.
 A container may forbid the call, a network file system may not support it, only 128 processes of a user can have it, and the queue holds 16,384 events between two openings.
-Entries are compared by name, so another program's shard is refused if the worker has written that name in another watched directory.

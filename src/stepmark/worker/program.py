@@ -120,7 +120,7 @@ class Program:
         if key not in self._imports:
             own_writes.watch_directories([str(path.parent)])
         is_new = key not in self._imports and run.is_newer_than_process()
-        if is_new or (key in self._program_checksums and path.name in own_writes.read_names()):
+        if is_new or (key in self._program_checksums and own_writes.has_written(str(path))):
             self._imports[key] = actual._replace(fingerprint=GENERATED)
         if self._imports.setdefault(key, actual).fingerprint == GENERATED:
             return

@@ -15,7 +15,7 @@ import pytest
 
 from stepmark.data import JsonlDataset
 from stepmark.data.index import indexing, spare_copies, written_files
-from stepmark.data.index.own_writes import own_writes
+from stepmark.data.index.own_writes import _read_handle, own_writes
 from stepmark.errors import DataError, UsageError
 from stepmark.quorum.file_lists import ListingTotals
 from tests.unit.data.support import (
@@ -358,6 +358,17 @@ def test_step_ignores_a_shard_that_another_process_adds(tmp_path, read_in_step):
     command = 'cp "$0/0.jsonl" "$0/1.jsonl" &'  # The shell's exit detaches it from this process.
     subprocess.run(["sh", "-c", command, tmp_path], check=True, capture_output=True)
     assert (tmp_path / "1.jsonl").exists() and read_in_step() == [1]
+
+
+@needs_fanotify
+def test_step_ignores_a_shard_whose_name_it_has_written_elsewhere(tmp_path, read_in_step):
+    (output_directory := tmp_path / "output").mkdir()
+    own_writes.watch_directories([str(output_directory)])
+    (output_directory / "1.jsonl").write_text("2\n")
+    if _read_handle(str(tmp_path)) is None:
+        pytest.skip("needs the system call name_to_handle_at")
+    subprocess.run(["cp", tmp_path / "0.jsonl", tmp_path / "1.jsonl"], check=True)
+    assert read_in_step() == [1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewritten_dataset_omits_new_shards")

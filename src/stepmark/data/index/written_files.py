@@ -35,7 +35,7 @@ def check_step_output(context: InputContext, key: str, files: ShardFiles) -> Non
         return
     file_list = find_launch_list(context, key)
     is_older = bool(file_list and file_list.content_digest)  # The files preceded the job.
-    if is_older and not own_writes.read_names():
+    if is_older and not own_writes.read_entries():
         return
     try:
         listed = files.list_files()
@@ -45,8 +45,7 @@ def check_step_output(context: InputContext, key: str, files: ShardFiles) -> Non
     except (OSError, DataError):  # The scan or a read raises it, if the files are needed.
         return
     if is_older:  # A launch ignores those that another program adds.
-        names = own_writes.read_names()
-        omitted = {file for file in omitted if not names.isdisjoint(file.name.split("/"))}
+        omitted = {file for file in omitted if _is_own_file(files, file.name)}
     is_step_output = (
         not is_older
         and len(_loop_times) % 2 == 1
@@ -62,6 +61,12 @@ def check_step_output(context: InputContext, key: str, files: ShardFiles) -> Non
             "match other files. Pass the list of the paths that the job has written, instead of "
             "a wildcard or directory."
         )
+
+
+def _is_own_file(files: ShardFiles, name: str) -> bool:
+    """A new directory is not watched, so the files in one that this process has created count."""
+    path = PurePosixPath(name)
+    return any(own_writes.has_written(f"{files.root}{p}") for p in (path, *path.parents[:-1]))
 
 
 def watch_directories(files: ShardFiles, index: ShardIndex) -> None:
