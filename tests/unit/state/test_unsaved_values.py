@@ -1,12 +1,15 @@
 """Estimators resume whole. What a snapshot omits, a credential included, is named there."""
 
+import contextlib
 import copy
+import re
 import types
 
 import numpy as np
 import pytest
 
 from stepmark.errors import MismatchError, UsageError
+from stepmark.state.codec.placeholders import check_text_uses, clear_text_uses
 from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 TOKEN = "dummy-credential-of-a-test"
@@ -163,6 +166,24 @@ def test_long_text_that_state_dict_omits_is_refused_only_at_its_use(text):
 def test_path_that_state_dict_omits_is_restored(tmp_path, name):
     (path := tmp_path / name).parent.mkdir(exist_ok=True)
     check_job(read_before_assignment, str(path), step_count=4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="caught_use_of_omitted_text")
+def test_caught_type_error_of_omitted_text_changes_no_result():
+    def train(worker):
+        reporter = Reporter([], text="", is_valid=False)
+        for step in worker.steps({"reporter": reporter}):
+            if step == 0:
+                reporter.text = f"the generated sample of step {step}"
+                continue
+            clear_text_uses()
+            with contextlib.suppress(TypeError):
+                reporter.is_valid = bool(re.match("the", reporter.text))
+            check_text_uses()
+        return reporter.is_valid
+
+    with contextlib.suppress(UsageError):
+        assert LocalWorker(2, [1]).run_job(train)
 
 
 def test_omitted_text_beside_an_iterator_is_named():

@@ -16,6 +16,8 @@ _OPERATORS = (
 OMITTED_TEXT = "omitted text"
 """The type name of a string that a snapshot omits, because it may be a credential."""
 _placeholders: "weakref.WeakValueDictionary[int, UnsavedValue]" = weakref.WeakValueDictionary()
+_refused_text_uses: list[str] = []
+"""The message of the first refused use of omitted text in this step."""
 
 
 class UnsavedValue:
@@ -29,6 +31,8 @@ class UnsavedValue:
         _placeholders[id(self)] = self
 
     def _refuse_use(self, *_arguments: Any, **_options: Any) -> NoReturn:
+        if self._type_name == OMITTED_TEXT and not _refused_text_uses:
+            _refused_text_uses.append(self._describe_use())
         raise UsageError(self._describe_use())
 
     def _describe_use(self) -> str:
@@ -70,6 +74,16 @@ class EndedLocal(UnsavedValue):
 
 def is_text_placeholder(value: Any) -> bool:
     return type(value) is UnsavedValue and value._type_name == OMITTED_TEXT
+
+
+def clear_text_uses() -> None:
+    _refused_text_uses.clear()
+
+
+def check_text_uses() -> None:
+    """Call it after a step, which may have caught the error and computed another result."""
+    if _refused_text_uses:
+        raise UsageError(_refused_text_uses[0])
 
 
 def check_placeholder_error(error: Exception) -> None:
