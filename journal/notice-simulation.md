@@ -80,6 +80,9 @@ The same reader tried the three last changes of the drains, which nobody had tes
 
 The stricter checker found one bug in the new rule (seed 101,300,319): a third notice withdrew the release of two machines, which still counted as gone. They now count if they report again.
 
+With the stricter checker, `b7b1a44f` passed 2,000 new seeds from 101,400,000, in all eight phases. The slowest used 88% of its deadline. The job was lost in 252 of them, in ways that the checks permit:
+2 were a single notice that left two machines of a served job. The others were not classified. The checks excuse a notice that is too short, one after the job's end, and a loss after the last notice.
+
 ## Losses that stay
 
 Each has an expected failure, in `test_last_machines_scenarios.py` unless another file is named.
