@@ -4,6 +4,7 @@ import contextlib
 import copy
 import math
 import random
+import signal
 from argparse import Namespace
 from functools import partial
 
@@ -202,6 +203,14 @@ def test_function_that_gives_the_saved_rate_needs_no_option(name, is_sequential)
     arguments = list_rates, CONSTANT_SCHEDULES[name], 2, is_sequential
     worker = LocalWorker(3, [1 + is_sequential], accepted_changes=["state:scheduler"])
     assert worker.run_job(*arguments) == LocalWorker(3).run_job(*arguments)
+
+
+def test_function_is_compared_in_a_job_that_ignores_sigchld():
+    previous_handler = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        test_call_that_compares_a_function_has_no_effect_on_the_job()
+    finally:
+        signal.signal(signal.SIGCHLD, previous_handler)
 
 
 def test_call_that_compares_a_function_has_no_effect_on_the_job():

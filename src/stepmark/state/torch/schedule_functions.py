@@ -6,6 +6,7 @@ child process calls it.
 
 import contextlib
 import functools
+import mmap
 import os
 import signal
 import warnings
@@ -74,17 +75,19 @@ def _has_saved_rates(scheduler: Any) -> bool:
 
 def _evaluate_in_child(predicate: Callable[[Any], bool], value: Any) -> bool:
     """An exception or a timeout counts as False."""
+    result = mmap.mmap(-1, 1)  # A job that ignores SIGCHLD gets no exit status.
     with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # About threads.
         process_id = os.fork()
     if process_id == 0:
-        exit_code = 1
         try:
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
             signal.alarm(_CALL_TIMEOUT_SECONDS)
-            exit_code = int(not predicate(value))
+            result[0] = int(predicate(value))
         finally:
-            os._exit(exit_code)
-    return os.waitpid(process_id, 0)[1] == 0
+            os._exit(0)
+    with contextlib.suppress(ChildProcessError):
+        os.waitpid(process_id, 0)
+    return result[0] == 1
 
 
 def _list_functions(scheduler: Any, visited_ids: set[int]) -> list[Any]:
