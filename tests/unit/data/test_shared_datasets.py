@@ -160,6 +160,26 @@ def test_slow_read_of_a_shared_dataset_has_no_timeout(monkeypatch):
     assert events == [4, 2]
 
 
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="slow_pooled_read_is_refused")
+def test_slow_read_that_waits_for_its_own_thread_has_no_timeout(monkeypatch):
+    monkeypatch.setattr(generated, "_LOCK_TIMEOUT_SECONDS", 0.1)
+    is_reading, is_downloaded = threading.Event(), threading.Event()
+
+    def read_records(ids):
+        is_reading.set()
+        is_downloaded.wait(30)
+        return ids.tolist()
+
+    dataset = GeneratedDataset(read_records, record_count=8)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(list, iterate_records(dataset, 4))
+        assert is_reading.wait(60)
+        try:
+            assert list(iterate_records(dataset, 2)) == [[0, 1]]
+        finally:
+            is_downloaded.set()
+
+
 def iterate_records(dataset, batch_size, max_steps=1):
     loader = Loader(dataset, batch_size, shuffle=False, max_steps=max_steps, prefetch=0)
     return (batch.records for batch in loader)
