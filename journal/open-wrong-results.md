@@ -39,7 +39,7 @@ Names omit `test_`.
 | Refusal | Outcome |
 |---|---|
 | A changed program with a `LambdaLR` | [Only if the rate differs](bugs/chained_schedule_keeps_saved_rate.md) |
-| Long text that a `state_dict` omits | [Only at its use](bugs/attribute_token_is_archived.md). Storing it would leak a token. |
+| Long text that a `state_dict` omits | Kept. Storing it would leak a token, and refusing only its use [gave wrong results](bugs/caught_use_of_omitted_text.md). |
 | A rewritten script that runs again | [Accepted if the worker wrote it](bugs/generated_program_fails_recovery.md) |
 | A wait of 60 s for a shared dataset | [Only if the reader is blocked on a lock](bugs/loaders_race_on_file_offset.md) |
 | A prestarted set-up that reads from a server | Kept. The job still runs, with a slower recovery, and would otherwise go on with a stale reply. |

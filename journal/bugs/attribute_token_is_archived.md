@@ -24,14 +24,9 @@ secret in one job and a position in another.
 
 **Cost.** A job with such an attribute must list it before it can resume.
 
-**Third fix.** The second one refused every job with such an attribute, although most assign it before they read it. A snapshot now has the placeholder
-that a module's unsaved attribute gets, so only a use after a resume is refused. A first version lost the placeholder at the second resume, because its
-class counted as exempt and as an iterator. Encrypting the text was rejected by reasoning: an archive resumes without the job's token.
+**Third fix.** The exemption of paths also stored tokens of that form, such as Google's `1//0...` or a webhook's URL. A word of 16 characters is now accepted only
+in a part of the path that exists. A token that has a `/` or a suffix, and only shorter words, is still stored. A path with a hash in it counts as
+omitted text on a machine where it does not exist. `test_secret_in_the_attribute_of_a_module_is_not_stored` is expected to fail.
 
-The exemption of paths also stored tokens of that form, such as Google's `1//0...` or a webhook's URL. A word of 16 characters is now accepted only
-in a part of the path that exists. A token that has a `/` or a suffix, and only shorter words, is still stored.
-
-**Tests.** `test_long_text_that_state_dict_omits_is_refused_only_at_its_use`. `test_secret_in_the_attribute_of_a_module_is_not_stored` is expected to fail.
-
-**Cost.** A job that reads the text long after it assigned it fails only then, after a warning at the snapshot. A path with a hash in it counts as
-such text on a machine where it does not exist.
+**Undone.** The second fix refuses every job with such an attribute, although most assign it before they read it. A placeholder that refused only a use
+[gave wrong results](caught_use_of_omitted_text.md). Encrypting the text was rejected by reasoning: an archive resumes without the job's token.

@@ -27,7 +27,6 @@ from stepmark.protocol.metric_records import MetricRecord
 from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.codec.generators import get_global_states, set_global_states
-from stepmark.state.codec.placeholders import check_text_uses, clear_text_uses
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
 from stepmark.worker.change_consent import ChangeConsent
@@ -160,7 +159,6 @@ class StepLoop(Generic[BatchT]):
         self.in_step = True
         if session.step_observer:
             session.step_observer.begin_step(session)
-        clear_text_uses()
         return batch
 
     def end_step(self) -> None:
@@ -168,7 +166,6 @@ class StepLoop(Generic[BatchT]):
         session, machine = self._session, self._session.machine
         if not self.in_step:
             raise UsageError("end_step() was called without begin_step()")
-        check_text_uses()
         if session.step_observer:
             session.step_observer.end_step(session)
         self.in_step = False

@@ -8,9 +8,8 @@ import types
 import numpy as np
 import pytest
 
-from stepmark.errors import MismatchError, UsageError
-from stepmark.state.codec.placeholders import check_text_uses, clear_text_uses
-from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
+from stepmark.errors import MismatchError
+from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, list_lost_names
 
 TOKEN = "dummy-credential-of-a-test"
 
@@ -93,6 +92,11 @@ def send_reports(worker, name, create_value, saved_names=(), process_local=()):
     [
         ("access_token", lambda: TOKEN),
         ("_token", TOKEN.encode),
+        ("ticket", lambda: TOKEN),
+        ("url", lambda: f"https://store.test/model.npy?signature={TOKEN}"),
+        ("ticket", lambda: f"1//0{TOKEN}-L9Ir_dummyRefreshToken0OfATest"),
+        ("url", lambda: f"https://hooks.test/services/T0/B0/dummyWebhookSecret0OfATest{TOKEN}"),
+        ("ticket", lambda: f"dummyHeader0OfATest.{TOKEN}.sig"),
         ("headers", lambda: {"Authorization": f"Bearer {TOKEN}"}),
         ("session", lambda: types.SimpleNamespace(api_key=TOKEN)),
         ("options", lambda: {"http": types.SimpleNamespace(headers={"Authorization": TOKEN})}),
@@ -140,61 +144,24 @@ def read_before_assignment(worker, text, saved_names=(), process_local=()):
     return reporter.length
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        TOKEN,
-        f"https://store.test/model.npy?signature={TOKEN}",
-        "1//0dummyRefreshToken0OfATest-L9Ir_dummyRefreshToken",
-        "https://hooks.test/services/T0/B0/dummyWebhookSecret0OfATest",
-        "dummyHeader0OfATest.dummyPayload0OfATest.sig",
-    ],
-)
-def test_long_text_that_state_dict_omits_is_refused_only_at_its_use(text):
-    (worker := LocalWorker(2, [9])).run_job(send_reports, "text", lambda: text)
-    assert text.encode() not in bytes(worker.snapshot)
-    check_job(send_reports, "text", lambda: text, step_count=3)
-    for kill_steps in ([1], [1, 2]):
-        with pytest.raises(UsageError, match='add "state/reporter<attributes>/text" to process_'):
-            LocalWorker(4, kill_steps).run_job(read_before_assignment, text)
-    check_job(read_before_assignment, text, ["text"], step_count=4)
-    declared = read_before_assignment, text, (), ["state/reporter<attributes>/text"]
-    assert LocalWorker(4, [1]).run_job(*declared) == 0
-
-
 @pytest.mark.parametrize("name", ["model-step-19.npy", "0123456789abcdef0123456789abcdef/best.npy"])
 def test_path_that_state_dict_omits_is_restored(tmp_path, name):
     (path := tmp_path / name).parent.mkdir(exist_ok=True)
     check_job(read_before_assignment, str(path), step_count=4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="caught_use_of_omitted_text")
-def test_caught_type_error_of_omitted_text_changes_no_result():
+def test_omitted_text_whose_use_would_be_caught_is_named():
     def train(worker):
         reporter = Reporter([], text="", is_valid=False)
         for step in worker.steps({"reporter": reporter}):
-            if step == 0:
-                reporter.text = f"the generated sample of step {step}"
-                continue
-            clear_text_uses()
             with contextlib.suppress(TypeError):
                 reporter.is_valid = bool(re.match("the", reporter.text))
-            check_text_uses()
-        return reporter.is_valid
-
-    with contextlib.suppress(UsageError):
-        assert LocalWorker(2, [1]).run_job(train)
-
-
-def test_omitted_text_beside_an_iterator_is_named():
-    def train(worker):
-        reporter = Reporter(["count"], count=0, text="", items=iter(()))
-        for _ in worker.steps({"reporter": reporter}):
-            reporter.text = TOKEN
+            reporter.text = f"the generated sample of step {step}"
 
     assert list_lost_names(train) == ["state/reporter<attributes>/text"]
 
 
+@pytest.mark.xfail(strict=True, raises=LostVariablesError, reason="attribute_token_is_archived")
 def test_omitted_text_that_load_state_dict_assigns_is_restored():
     class EncodingReporter(Reporter):
         def state_dict(self):

@@ -13,11 +13,7 @@ _OPERATORS = (
     "floordiv rfloordiv divmod rdivmod and rand or ror xor rxor lshift rshift invert pos round "
     "repr str format bytes fspath reversed dir sizeof delattr reduce reduce_ex getstate exit"
 )
-OMITTED_TEXT = "omitted text"
-"""The type name of a string that a snapshot omits, because it may be a credential."""
 _placeholders: "weakref.WeakValueDictionary[int, UnsavedValue]" = weakref.WeakValueDictionary()
-_refused_text_uses: list[str] = []
-"""The message of the first refused use of omitted text in this step."""
 
 
 class UnsavedValue:
@@ -31,18 +27,9 @@ class UnsavedValue:
         _placeholders[id(self)] = self
 
     def _refuse_use(self, *_arguments: Any, **_options: Any) -> NoReturn:
-        if self._type_name == OMITTED_TEXT and not _refused_text_uses:
-            _refused_text_uses.append(self._describe_use())
         raise UsageError(self._describe_use())
 
     def _describe_use(self) -> str:
-        if self._type_name == OMITTED_TEXT:
-            name = self._path.removeprefix("state key ").strip("'")
-            return (
-                f"{self._path} held text that state_dict omits, which no checkpoint stores because "
-                "it may be a credential, and the resumed job uses it. Return it from state_dict, "
-                f'or if it may start afresh, add "state/{name}" to process_local'
-            )
         type_name = self._type_name.removeprefix("builtins:").replace(":", ".")
         return (
             f"{self._path} held a {type_name}, which a checkpoint cannot save, and the "
@@ -70,20 +57,6 @@ class EndedLocal(UnsavedValue):
             f"the local {self._path} was bound by a step of a finished phase. A resume runs none "
             "of those steps, so it would lack the value; keep it in that phase's `state`"
         )
-
-
-def is_text_placeholder(value: Any) -> bool:
-    return type(value) is UnsavedValue and value._type_name == OMITTED_TEXT
-
-
-def clear_text_uses() -> None:
-    _refused_text_uses.clear()
-
-
-def check_text_uses() -> None:
-    """Call it after a step, which may have caught the error and computed another result."""
-    if _refused_text_uses:
-        raise UsageError(_refused_text_uses[0])
 
 
 def check_placeholder_error(error: Exception) -> None:

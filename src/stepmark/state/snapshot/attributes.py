@@ -10,7 +10,7 @@ from typing import Any
 
 from stepmark.state.codec import instances
 from stepmark.state.codec.containers import CONTAINERS, SET_KINDS
-from stepmark.state.codec.placeholders import OMITTED_TEXT, UnsavedValue, is_text_placeholder
+from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.snapshot.credentials import has_unsaved_credential, is_omitted_text
 from stepmark.state.snapshot.fingerprints import Baseline, FindPath, FingerprintReader, JobContext
 from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scalar, list_reachable
@@ -144,8 +144,7 @@ class AttributeTracker:
             ):
                 values[name] = before
         for name in [name for name, value in values.items() if type(value) is UnsavedValue]:
-            is_kept = is_text_placeholder(values[name]) and name not in assigned_names
-            if owner.loads_attribute(name) and not is_kept:
+            if owner.loads_attribute(name):
                 del values[name]
                 lost_names += [] if name in assigned_names else [name]
         if table.digests is None:
@@ -258,7 +257,8 @@ class AttributeTracker:
             and self._has_own_state_dict(owner.root)
         ):
             names = [name for name, value in changed.items() if is_omitted_text(graph, value)]
-            changed |= {name: UnsavedValue(name, OMITTED_TEXT) for name in names}
+            self.credential_names.update(self._select_undeclared(origin, names))
+            changed = {name: value for name, value in changed.items() if name not in names}
         for name in values.keys() - changed.keys():
             if seconds := reader.seconds.get(id(values[name])):
                 self.unchanged_seconds[_get_variable_name(origin, name)] = seconds
@@ -272,9 +272,7 @@ class AttributeTracker:
             first_index, roll_back = len(graph.nodes), graph.create_savepoint()
             graph.add_table(owner, changed).deleted_names = deleted_names
             for index in range(first_index, len(graph.nodes)):
-                if is_text_placeholder(graph.objects[index]):
-                    graph.nodes[index] = Composite("unsaved", [], [], OMITTED_TEXT)
-                elif self._is_unsaved(graph, index, reader, owner.is_object):
+                if self._is_unsaved(graph, index, reader, owner.is_object):
                     graph.nodes[index].kind, is_saved = "unsaved", not owner.is_object
             if not is_saved:
                 roll_back()
@@ -282,10 +280,9 @@ class AttributeTracker:
             table = graph.add_table(owner, {})
             table.deleted_names = deleted_names
             table.digests = {
-                name: None if is_text_placeholder(value) else reader.compute_digest(value)
+                name: reader.compute_digest(value)
                 for name, value in changed.items()
-                if is_text_placeholder(value)
-                or not (reader.is_exempt(value) or is_output_file(value) or is_clock_reading(value))
+                if not (reader.is_exempt(value) or is_output_file(value) or is_clock_reading(value))
             }
 
     def _has_own_state_dict(self, value: Any) -> bool:
@@ -316,13 +313,11 @@ def _has_empty_state_dict(graph: Graph, owner: Owner) -> bool:
 
 
 def _belongs_to_process(value: Any) -> bool:
-    if is_text_placeholder(value):
-        return False
     return is_output_file(value) or is_exempt_class(type(value))  # type: ignore[arg-type]
 
 
 def _is_iterator(value: object) -> bool:
-    return issubclass(type(value), Iterator) and not is_text_placeholder(value)
+    return issubclass(type(value), Iterator)
 
 
 def _get_variable_name(origin: str | None, name: str) -> str:
