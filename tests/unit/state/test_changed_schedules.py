@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from stepmark.errors import MismatchError
+from stepmark.state.torch.schedule_functions import _evaluate_in_child
 from tests.unit.state.helpers import LocalWorker
 
 torch = pytest.importorskip("torch")
@@ -211,6 +212,19 @@ def test_function_is_compared_in_a_job_that_ignores_sigchld():
         test_call_that_compares_a_function_has_no_effect_on_the_job()
     finally:
         signal.signal(signal.SIGCHLD, previous_handler)
+
+
+def test_compared_function_may_call_a_multithreaded_kernel():
+    def sum_ones(count):
+        return torch.ones(count).sum().item() == count
+
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(2)
+    try:
+        assert sum_ones(1 << 20)
+        assert _evaluate_in_child(sum_ones, 1 << 20)
+    finally:
+        torch.set_num_threads(thread_count)
 
 
 def test_call_that_compares_a_function_has_no_effect_on_the_job():

@@ -75,6 +75,8 @@ def _has_saved_rates(scheduler: Any) -> bool:
 
 def _evaluate_in_child(predicate: Callable[[Any], bool], value: Any) -> bool:
     """An exception or a timeout counts as False."""
+    import torch
+
     result = mmap.mmap(-1, 1)  # A job that ignores SIGCHLD gets no exit status.
     with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # About threads.
         process_id = os.fork()
@@ -82,6 +84,7 @@ def _evaluate_in_child(predicate: Callable[[Any], bool], value: Any) -> bool:
         try:
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
             signal.alarm(_CALL_TIMEOUT_SECONDS)
+            torch.set_num_threads(1)  # OpenMP would wait for the parent's threads.
             result[0] = int(predicate(value))
         finally:
             os._exit(0)
