@@ -784,7 +784,6 @@ Another unit test failed once on Python 3.14 while `tests/known_bugs` ran beside
 | `simulate_process_restart` | It also forgets which files the process has written, as a new process does. |
 | `test_row_that_an_inline_deletion_vector_deletes_is_not_read` | This expected failure now requires the refusal, for three forms of the log. |
 | `test_changed_function_at_a_positive_rate_is_refused` | The sequential cases resume one step later. At the earlier step both functions gave the same rate, which is now accepted. |
-| The cases `ticket` and `url` of `test_credential_that_state_dict_omits_is_named_and_not_stored` | They moved to a test that still requires a snapshot without the text, and the refusal at its use instead of at the resume. |
 
 ## The steps' tail
 
@@ -857,7 +856,7 @@ A model that wrote none of them read every changed or deleted test, which covers
 | Three runs of a script in `tests/known_bugs` | It hides no bug. A fixed one still fails its test. |
 | `test_upload_mode.py`, `test_upload_samples.py` | Strict, apart from the two intended changes: the probe at the ninth checkpoint, and no estimate before the second commit |
 | The added shard, the deletion vector | Strict: two expected failures now require a refusal. The first is skipped without fanotify. |
-| The changed schedule, and the cases `ticket` and `url` | The refusal at the resume is obsolete. The new tests require the exact result or a refusal, and a snapshot without the text. |
+| The changed schedule | The refusal at an equal rate is obsolete, and a new test requires the exact result there. The cases `ticket` and `url` of the omitted credentials were moved, and are back unchanged. |
 | The case `catch_error` of `test_use_of_a_missing_gradient_is_refused` | Strict: a caught error still ends in the refusal |
 | The audit's probe, `is_job_module`, `Links`, `test_churn_scenarios.py` | Strict: no assertion has changed |
 | Not listed above: `test_second_wave_of_notices_leaves_two_machines_with_a_majority`, `test_displaced_original_supplies_the_fragments_that_its_clone_lacks` | Strict: each has one expected failure less |
