@@ -93,7 +93,7 @@ def check_destination_url(url: str) -> None:
     # Some stores normalize the key of a write but not the prefix of a listing.
     protocol, _, path = url.rpartition("://")
     normalized = posixpath.normpath(f"/{path}").lstrip("/")
-    if _is_object_store(url) and path.rstrip("/") != normalized:
+    if is_object_store(url) and path.rstrip("/") != normalized:
         raise UsageError(
             f"the path of {url} has an empty, '.' or '..' component; use {protocol}://{normalized}"
         )
@@ -107,7 +107,7 @@ def check_local_destination(option: str, path: Path) -> None:
         raise UsageError(f"the shell has not expanded '~' in {option} {path}; pass the full path")
 
 
-def _is_object_store(url: str) -> bool:
+def is_object_store(url: str) -> bool:
     """In a chain such as `simplecache::s3://`, the last protocol is that of the store."""
     return url.rpartition("://")[0].rpartition("::")[2] in _OBJECT_STORE_PROTOCOLS
 
@@ -294,7 +294,7 @@ class _RemoteDirectory:
             # The asynchronous backends are object stores, whose makedirs would create a bucket.
             if not self._filesystem.async_impl:
                 self._filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
-            if _is_object_store(self.url):
+            if is_object_store(self.url):
                 write_file(path)
                 return
             try:

@@ -5,7 +5,9 @@ import threading
 from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
+from stepmark.coordinator.archive.heartbeat_writer import MAX_PENDING_WRITES, HeartbeatWriter
 from stepmark.errors import UsageError
 from stepmark.parts.archive import Archive, read_archive_record
 from stepmark.parts.archive_heartbeat import check_import_destination, write_heartbeat
@@ -134,3 +136,24 @@ def test_copy_of_a_running_job_does_not_take_its_archive(tmp_path):
     directory, record = create_archive(tmp_path, first_generation=1)
     with renew_heartbeat(directory, record), pytest.raises(UsageError, match="still runs"):
         start_copy(directory, record.job_id, 2)
+
+
+def test_request_without_a_reply_does_not_stop_the_heartbeat(tmp_path, monkeypatch):
+    _, record = create_archive(tmp_path)
+    record = record.replace_index(archive=replace(record.archive, url="s3://bucket/archive"))
+    writes, has_reply = [], threading.Event()
+
+    def write_without_reply(*arguments):
+        writes.append(arguments)
+        has_reply.wait()
+
+    monkeypatch.setattr("stepmark.parts.archive_heartbeat.write_heartbeat", write_without_reply)
+    monkeypatch.setattr("stepmark.parts.external_directory._RemoteDirectory", lambda *_: None)
+    writer = HeartbeatWriter(5.0)
+    try:
+        for now in range(0, 50, 5):
+            assert writer.is_due(now)
+            writer.start_renewal(now, record)
+        wait_until(lambda: len(writes) == MAX_PENDING_WRITES, lambda: repr(writes))
+    finally:
+        has_reply.set()
