@@ -860,3 +860,13 @@ A model that wrote none of them read every changed or deleted test, which covers
 | The case `catch_error` of `test_use_of_a_missing_gradient_is_refused` | Strict: a caught error still ends in the refusal |
 | The audit's probe, `is_job_module`, `Links`, `test_churn_scenarios.py` | Strict: no assertion has changed |
 | Not listed above: `test_second_wave_of_notices_leaves_two_machines_with_a_majority`, `test_displaced_original_supplies_the_fragments_that_its_clone_lacks` | Strict: each has one expected failure less |
+
+## Ending serving machines, on real processes
+
+Another model, which had not changed it, read `test_ending_three_of_five_serving_machines_keeps_the_voters_and_the_parity[0.0]`, and ended real serving commands.
+
+| Question | Verdict |
+|---|---|
+| Is the replacement as strict as it can be? | Yes, with the test that signals three together. No set of voters serves both a reclaim of those three and the loss of any two machines. |
+| Does an ordinary end lower the safety? | Not with five machines that are ended one by one or in pairs. Three that are ended together, over 15 s before the rest, leave a parity of 1, which is a [known issue](../docs/known-issues.md). |
+| Do its neighbours hold? | No: `test_ending_seven_serving_machines_one_by_one_keeps_five_voters` [hid a bug](bugs/serial_shutdown_confines_served_job.md). **Tightened:** it also runs six machines, and a gap of 1 s. |

@@ -375,13 +375,15 @@ def test_no_serving_machine_is_released_as_needed_just_before_the_last_notices(l
     assert (len(status.released_launchers), status.needed_data_machines) == (7, ())
 
 
-def test_ending_seven_serving_machines_one_by_one_keeps_five_voters():
-    cluster = start_machines(7, 2, step_count=14)
+@pytest.mark.parametrize(("machine_count", "gap_seconds"), [(7, 0.0), (7, 1.0), (6, 0.0), (6, 1.0)])
+def test_ending_seven_serving_machines_one_by_one_keeps_five_voters(machine_count, gap_seconds):
+    cluster = start_machines(machine_count, 2, step_count=14)
     cluster.run_to_end()
     serve_job(cluster)
     for host in cluster.hosts[:2:-1]:
         send_notice(cluster, host, reclaim_host=cluster.cut_power)
         cluster.run_until(lambda host=host: not host.processes)
+        cluster.run_for(gap_seconds)
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 

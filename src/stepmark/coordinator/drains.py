@@ -49,6 +49,8 @@ class DrainPlan(NamedTuple):
     """The machine and launch id of every notice that this plan has considered."""
     needs_other_voters: bool = False
     """The job ends, and a change of the voters must let the remaining nodes restart it."""
+    is_serial_exit: bool = False
+    """One command leaves a job that has ended. SIGTERM may be ending all, whose disks stay."""
 
     @property
     def is_pending(self) -> bool:
@@ -294,6 +296,9 @@ class Drains:
         storage_count = len(remaining.intersection(self._registry.storage))
         may_remove_votes &= storage_count >= MIN_EVACUATION_DOMAINS
         lacks_quorum = not has_quorum(record, dict.fromkeys(remaining, False))
+        if record.outcome and len(leaving.keys() & self._registry.storage.keys()) == 1:
+            plan = plan._replace(is_serial_exit=True)  # Three voters would survive only one loss.
+            lacks_quorum = not has_majority(record, remaining)
         kept = set(remaining)
         if storage_count < MINIMUM_VOTERS:  # One signalled node keeps its vote.
             kept.update(sorted(leaving.keys() & record.voters)[:1])

@@ -207,6 +207,7 @@ class Membership:
             draining - drains.removed_nodes,
             drains.removed_nodes,
             wiped,
+            drains.is_serial_exit,
         )
         return tuple(sorted(selection.choose_voters()))
 
