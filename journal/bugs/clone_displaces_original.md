@@ -31,3 +31,6 @@ It tries each process once, and the ignored disk deletes nothing. The first vers
 **Its tests.** `test_displaced_original_supplies_the_fragments_that_its_clone_lacks` and the three after it. The fourth, which needs fragments of both disks, is the expected failure.
 
 **Its cost.** A hopeless launch with a duplicate fails one generation later, and the record may then name the duplicate.
+
+**Also open,** found by a tester, a model, on real processes. A hopeless launch gave the node id to a stale clone. The fragments were put back, and all four machines restarted.
+One of ten such restarts failed with `damaged beyond repair`, 50 ms into its generation and without trying the original, which had the fragment and kept it. Probably the original had not reported yet, because the trial waits for no disk.
