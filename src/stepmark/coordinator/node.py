@@ -293,7 +293,8 @@ class CoordinatorNode:
                 if process_id is None and isinstance(message, CoordinatorReport):
                     process_id = message.info.process_id
                     self._peer_channels[process_id] = channel
-                if isinstance(message, Command):
+                # Each signalled launcher sends its notice with every poll. Only a tick applies it.
+                if isinstance(message, Command) and not message.is_forced:
                     self._polled_status = None
                 if machine.handle_message(now, message):
                     self._wake.set()
