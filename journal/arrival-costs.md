@@ -7,6 +7,7 @@ chooses the mode and the interval from those samples. The target of 0.95% lost t
 
 **The choice is now more reliable, and gated uploads have fresher holders. The target is missed:** the recorded run projects to 1.3% (0.5 to 2.4%)
 by arrivals and 2.4% (0.5 to 4.5%) raw, with R = 15 s. Its four gated samples cannot tell the target from the noise.
+[Later runs](tails-comparison.md) measured a gated C of 3 to 11 s where the first estimates said under 1 s.
 
 ## The estimator
 

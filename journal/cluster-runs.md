@@ -22,7 +22,7 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | The preemptible fleet's parts, on 68 machines | 65, of which 16 went to an attempt that was ended | [preemptible-fleet.md](preemptible-fleet.md) |
 | The control plane, on 500 machines because 1,000 were not available | 131 | [large-fleet.md](large-fleet.md) |
 | The preemptible fleet again, the peer, and ten machines, on 146 | 262, of which about 25 were idle groups | [preemptible-fleet.md](preemptible-fleet.md#the-second-run), [comparison-64.md](comparison-64.md#on-contended-hosts-for-050) |
-| The main job with 480 ranks, because 537 machines were not available | 450 | [performance.md](../docs/performance.md#480-workers) |
+| The main job with 480 ranks, because 537 machines were not available | 450 | [earlier-measurements.md](earlier-measurements.md#release-050-with-480-workers) |
 | 0.5.0 against 0.4.0, on 136 machines | 79 | [comparison-64.md](comparison-64.md#050-against-040) |
 
 ## After 0.5.0
@@ -33,3 +33,10 @@ a real network nor a disk and cores for each node. Core-hours include the start-
 | What does each change to commits, recoveries, repairs and the choice of upload mode gain against 0.5.0 on the same machines? What does it cost with uneven states of gigabytes on ten? | The tails come from stolen CPU time and from bytes on the wire. | 68 and 11 two-core machines | 120 |
 | Where does the main job's time go now, and does it survive the faults at its limits? | The last of 512 machines sets each phase. | 538 two-core machines, or the most available | 390 |
 | Do the helpers' wake-ups add to a starved VM's stolen time? Does replacing slow holders pay? | This machine's host steals nothing. | 48 two-core machines | 25 |
+
+| Run | Core-hours | Results |
+|---|---|---|
+| The rehearsal | 1 | The scripts worked. |
+| 48 machines | 15 | [step-tail.md](step-tail.md), [commit-tail.md](commit-tail.md#on-48-machines) |
+| 146 machines, whose runs took half as long again as planned | 168 | [tails-comparison.md](tails-comparison.md) |
+| 500 machines, with about 35 for an unplanned profile of the leader and its transfer | 444 | [time-profile-after-tails.md](time-profile-after-tails.md) |

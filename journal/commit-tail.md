@@ -115,7 +115,7 @@ of the others, so this shows only that the change costs nothing there.
 
 ## What stands in the way
 
-**The target is probably missed: I project 7 to 8 s at full size.** The worst machines of the recorded run sent 85 to 100 MB/s when they received nothing, so their 500 MB take
+**I projected 7 to 8 s at full size, which [measured](time-profile-after-tails.md) 5.6 to 7.6 s, and 10.6 to 13.6 s after notices.** The worst machines of the recorded run sent 85 to 100 MB/s when they received nothing, so their 500 MB take
 5 to 6 s. They lose about 1 s before the holders move, and the presence check and the record take 0.6 to 0.9 s.
 
 | Not built | Estimate |

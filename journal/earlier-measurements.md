@@ -473,3 +473,31 @@ stepmark bench --fault kill-worker --cores-per-worker 2 --storage-nodes 8 --hash
 
 The ranges overlap, except for R. [journal/bugs](bugs/) gives the cost of each fix, also for
 archives and datasets, which this command does not measure.
+
+## Release 0.5.0 with 480 workers
+
+One 18-minute run had 480 workers and 20 spares. Each machine ran [`stepmark node`](../docs/benchmark.md#many-machines) with the defaults, apart from
+fixed intervals for more samples, and `--allow-change arithmetic` for the unequal processors:
+
+```sh
+--checkpoint-steps 30 --snapshot-seconds 46 -- --steps 320 --hash-rounds 3800 --near-end
+```
+
+Through a killed worker, a destroyed machine, three moves and the trial restore, the output and the final state equalled those of a model of the job, bit for bit.
+A step took 2.5 s, of which the median rank waited for 0.9 s.
+
+| Figure | Measured | Target |
+|---|---|---|
+| C, 7 checkpoints | 6.6 s (4.7 to 8.5) | 0.3 s |
+| Of C, the mean rank's delay | 1.2 s (0.4 to 2.0) | |
+| Median L; the [effective L](../docs/benchmark.md#interruptions) | 19 s; 12 s | 15 s effective |
+| c, 6 snapshots; the mean rank's delay | 0.65 s (0.04 to 1.25); 0.07 s | 0.05 s |
+| The median rank's pause for a snapshot | 28 ms | |
+| R of a killed worker; of a machine whose processes are killed and whose disk is lost | 2.9 s; 4.9 s, one sample each | 7 s |
+| Peak memory of a machine | 2.1 GB | |
+| Projected lost time, p = 1 | **3.6%** (3.1 to 4.1) | 0.95% |
+| The same, p = 1/4 | 2.8% | 0.75% |
+
+A silent machine adds the failure timeout of 5 s to R. [Gated uploads](../docs/architecture.md#uploading-while-ranks-wait) cost 1 s in one sample, and 8 to 10 s
+in two in which starved machines were last. The leader then chose paced uploads, at 4.5 to 7.4 s. Gating needs waits, and fast machines that receive
+for the slow ones, so a job on ten machines gains little.

@@ -1,7 +1,7 @@
 # Repairing single fragments
 
 **Problem.** With 480 ranks of 400 MB, steps were 28% longer during repairs, which moved 1.46 TB ([measured](time-profile.md)). A rewrite read and stored a whole object to replace
-one fragment, at full speed, and also in the checkpoint that the next commit retired. The target is 5% and half the bytes. **The steps have not been measured again.**
+one fragment, at full speed, and also in the checkpoint that the next commit retired. The target is 5% and half the bytes. **The steps [became slower](time-profile-after-tails.md#the-targets),** because a paced checkpoint replaces the repairs.
 
 ## Decision
 

@@ -5,11 +5,11 @@
 With 480 ranks, the median rank works for 1.54 s and the last for 3.03 s ([time-profile.md](time-profile.md)). Two batches of moves
 stopped that job for 37 s and gained nothing. The target is steps that are 5% shorter, including the cost of moves.
 
-**No kind of move reaches it.** Fewer wakeups of Stepmark's own processes may: 7% is projected, and has not been measured at that size.
+**No kind of move reaches it.** Nor do fewer wakeups of Stepmark's own processes: I projected 7%, and [475 ranks showed none](time-profile-after-tails.md#what-stands-in-the-way).
 
 | Change | Shorter steps | Evidence | In the product |
 |---|---|---|---|
-| The launcher and the relay sleep | About 7% | Projected from a measurement on 48 VMs | Yes |
+| The launcher and the relay sleep | None; 7% was projected | Measured with 475 ranks | Yes |
 | Spares of a launch by steal time | 1.0 and 3.8% for minutes, then none | Simulated | Yes |
 | The spare of a lost rank by steal time | 0.02 to 0.2%; for 8 ranks 0.1 to 1.7% | Simulated | Yes |
 | One batch in a long job | 0 to 3.7% of a night | Simulated | Yes |

@@ -2,7 +2,7 @@
 
 `39bcc88d` and 0.5.0 ran on the same two-core VMs in the order old, new, new, old, old, new. Everything is **measured**, except the lost time.
 All 18 outputs equalled the model's. The hosts stole about 5% of the mean machine's time in quiet steps, and 15 to 20% in uploads.
-[time-profile.md](time-profile.md) has the run at full size.
+[time-profile-after-tails.md](time-profile-after-tails.md) has the run at full size.
 
 ```sh
 # On each machine, with PYTHONPATH=probes or alternate_modes, beside sample_machine.py. All have --no-trial-restore and --hash-rounds 3800.
