@@ -838,6 +838,9 @@ This follows [resize_refuses_unread_gradients](bugs/resize_refuses_unread_gradie
 |---|---|
 | The case `catch_error` of `test_use_of_a_missing_gradient_is_refused` | It catches the error of an optimizer's step. An addition that the step then clears affects no result, and is now accepted. |
 
+Another model, which had not changed it, found the old case obsolete and its replacement as strict: only `refused_key` can refuse it, and the old sequence must now give the exact gradient.
+The change itself [dropped an addition after `zero_`](bugs/addition_after_zero_is_dropped.md), which no case covered. **Tightened** with two cases.
+
 ## A second reading of the changes since `1428026`
 
 A model that wrote none of them read every changed or deleted test, which covers the sections from "The restore during a recovery's commit" to here.

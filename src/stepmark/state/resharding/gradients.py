@@ -155,7 +155,9 @@ class _Placeholder(torch.Tensor):
             return cls(first.missing, first.guard)
         if function is _aten.is_same_size.default:
             return arguments[0].shape == arguments[1].shape
-        if function is _aten.add_.Tensor and type(arguments[1]) is not cls:  # As in `backward`.
+        # `backward` adds. After `zero_`, an addition to an earlier reference would be lost.
+        is_missing = type(_get_local_tensor(first.missing.tensor.grad)) is cls
+        if function is _aten.add_.Tensor and is_missing and type(arguments[1]) is not cls:
             first.guard.accumulated_ids.add(id(first.missing.tensor))
             return first
         if function not in (_aten.zero_.default, _aten._foreach_zero_.default):

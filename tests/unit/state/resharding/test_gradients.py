@@ -49,6 +49,8 @@ def catch_error(state):
         catch_error,
         lambda state: (accumulate(state), create_optimizer(state).step()),
         lambda state: torch.zeros(1, 2).add_(state["model"].weight.grad),
+        lambda state: state["model"].weight.grad.zero_().add_(torch.ones(1, 2)),
+        lambda state: state["model"].weight.grad.data.zero_().add_(torch.ones(1, 2)),
         lambda state: create_optimizer(state).step(),
         lambda state: nn.utils.clip_grad_norm_(state["model"].parameters(), 1),
         lambda state: state["model"].weight.grad.data.norm(),
