@@ -82,6 +82,7 @@ The stricter checker found one bug in the new rule (seed 101,300,319): a third n
 
 With the stricter checker, `b7b1a44f` passed 2,000 new seeds from 101,400,000, in all eight phases. The slowest used 88% of its deadline. The job was lost in 252 of them, in ways that the checks permit:
 2 were a single notice that left two machines of a served job. The others were not classified. The checks excuse a notice that is too short, one after the job's end, and a loss after the last notice.
+`92d2a39a`, with the repairs of single fragments, passed 2,000 more from 101,500,000. 241 of them logged a loss to a short notice.
 
 ## Losses that stay
 

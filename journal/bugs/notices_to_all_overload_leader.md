@@ -6,7 +6,7 @@ Status: the cause is removed, but the case has not run again at that size.
 30 s, 12 steps were repeated, and `status` found no leader. No committed data was lost.
 
 **Cause.** Each signalled launcher polls the coordinators directly, and sends its notice with each poll. Every command discarded the coordinator's cached status, which takes linear time to build.
-A second job on those machines sampled the leader's stack. It spent 16 of the 22 s after the signal in those requests, no sample showed a tick for 7 s, and its commit came after 16 s.
+A second job on those machines sampled the leader's stack. It spent 16 of the 22 s after the signal in those requests, its ticks were up to 4.7 s apart, and its commit came after 16 s.
 
 **Fix.** A notice keeps the cached status. Only a tick applies a notice, and each tick discards the cache.
 
