@@ -1,12 +1,15 @@
 """A crash during the undo of a refused launch leaves readable votes for the next launch."""
 
+import errno
 import itertools
 import os
 import shutil
 from contextlib import ExitStack, suppress
+from unittest.mock import Mock
 
 import pytest
 
+from stepmark.errors import UsageError
 from stepmark.launch.plan import plan_local_cluster
 from stepmark.launch.undo import BACKUP_NAME, INTENT_NAME, complete_undo, undo_launch
 from stepmark.protocol.config import JobConfig
@@ -103,3 +106,13 @@ def test_undo_is_abandoned_if_an_earlier_release_has_committed_since_the_crash(t
     expected = read_nodes(tmp_path)
     complete_undo(tmp_path)
     assert read_nodes(tmp_path) == expected and not (tmp_path / INTENT_NAME).exists()
+
+
+def test_write_error_refuses_the_launch_and_keeps_the_intent(tmp_path):
+    expected = crash_during_undo(tmp_path, 5)
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(UsageError, match="disk is full"):
+        patch.setattr(os, "replace", Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
+        complete_undo(tmp_path)
+    assert read_nodes(tmp_path) != expected
+    complete_undo(tmp_path)
+    assert read_nodes(tmp_path) == expected
