@@ -46,17 +46,14 @@ def complete_undo(run_dir: Path) -> None:
         return
     try:
         intent = msgspec.json.decode((run_dir / INTENT_NAME).read_bytes(), type=_Intent)
-        is_current = _compute_record_digests(run_dir).issubset(intent.record_digests)
-    except (OSError, StepmarkError, msgspec.DecodeError) as error:
-        logger.warning("cannot undo the refused launch in %s: %s", run_dir, error)
-        is_current = False
-    if is_current:
-        try:
+        if _compute_record_digests(run_dir).issubset(intent.record_digests):
             _restore_files(run_dir, intent)
-        except OSError as error:  # Nodes with old and new votes would split the job in two.
-            raise UsageError(
-                f"cannot undo the refused launch in {run_dir}: {error}; fix that, and run again"
-            ) from error
+    except OSError as error:  # Nodes with old and new votes would split the job in two.
+        raise UsageError(
+            f"cannot undo the refused launch in {run_dir}: {error}; fix that, and run again"
+        ) from error
+    except (StepmarkError, msgspec.DecodeError) as error:
+        logger.warning("cannot undo the refused launch in %s: %s", run_dir, error)
     _delete_intent(run_dir)
 
 

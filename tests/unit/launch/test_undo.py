@@ -108,10 +108,11 @@ def test_undo_is_abandoned_if_an_earlier_release_has_committed_since_the_crash(t
     assert read_nodes(tmp_path) == expected and not (tmp_path / INTENT_NAME).exists()
 
 
-def test_write_error_refuses_the_launch_and_keeps_the_intent(tmp_path):
+@pytest.mark.parametrize("target", ["os.replace", "stepmark.launch.undo.read_state"])
+def test_disk_error_refuses_the_launch_and_keeps_the_intent(tmp_path, target):
     expected = crash_during_undo(tmp_path, 5)
     with pytest.MonkeyPatch.context() as patch, pytest.raises(UsageError, match="disk is full"):
-        patch.setattr(os, "replace", Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
+        patch.setattr(target, Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
         complete_undo(tmp_path)
     assert read_nodes(tmp_path) != expected
     complete_undo(tmp_path)
