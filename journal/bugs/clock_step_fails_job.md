@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # One machine's wall clock steps back, and the whole job fails
 
@@ -16,4 +16,12 @@ clock. By reading, any small step also fails the job if it falls between a readi
 **Elsewhere.** `daylight_saving_fails_job` has the same cause. `_PROCESS_START_TIME` (`data/index/spare_copies.py`) and `_START_TIME`
 (`worker/user_code.py`, `state/variables/mapped_files.py`) compare file times with the wall clock at the process's start.
 
-**Test.** `tests/known_bugs/limits/clock_step_fails_job.py`, an expected failure. No fix has been tried.
+**Fix.** `state/variables/clock_readings.py` records the ranges that the wall clock has shown, after each step and at each test. Between two records it
+accepts the range before a step of the clock and that after it. The tests of file times in `user_code.py` and `mapped_files.py` use the same ranges.
+
+**Rejected.** Accepting every float near the present would lose a simulated time that starts at `time.time()`. Wrapping the clocks' functions would
+give an exact answer, but would refuse a reading that was broadcast, and cannot cover `datetime.now`.
+
+**Limit.** A clock that steps and returns within one training step leaves no trace, so a reading from between is named.
+
+**Test.** `tests/unit/state/test_clock_readings.py`. The script holds. **Cost.** Four readings of clocks in each step.

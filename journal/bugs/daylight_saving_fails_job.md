@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # The end of daylight saving time fails a healthy overnight job
 
@@ -16,4 +16,6 @@ value <= clock()`. An earlier reading is now in the future, so `VariableBaseline
 **Elsewhere.** A backward step of the wall clock does the same to `time.time()` readings (`clock_step_fails_job`). In spring, a reading falls before
 `first_reading` if the process is under an hour old. `state/snapshot/settings.py` (`_is_replaced`) and `attributes.py` use the same test.
 
-**Test.** `tests/known_bugs/limits/daylight_saving_fails_job.py`, an expected failure. No fix has been tried.
+**Fix.** A naive `datetime` is converted with each offset that the process has seen, and compared with the [recorded ranges](clock_step_fails_job.md).
+
+**Test.** `test_local_times_stay_exempt_after_a_change_of_daylight_saving_time`. The script holds.

@@ -29,6 +29,7 @@ from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.codec.generators import get_global_states, set_global_states
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
+from stepmark.state.variables.clock_readings import clock_history
 from stepmark.worker.change_consent import ChangeConsent
 from stepmark.worker.compiled_code import check_compilations, clear_compiled_code
 from stepmark.worker.input_changes import check_input
@@ -169,6 +170,7 @@ class StepLoop(Generic[BatchT]):
         if session.step_observer:
             session.step_observer.end_step(session)
         self.in_step = False
+        clock_history.record_clocks()
         check_compilations()
         session.finiteness.end_step()
         self._state.check_first_step()

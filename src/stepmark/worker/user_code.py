@@ -25,6 +25,7 @@ from stepmark.errors import UsageError
 from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import LIBRARY_PREFIX
 from stepmark.state.sources import get_module_file, import_observers, resolve_uninstalled_source
+from stepmark.state.variables.clock_readings import clock_history
 from stepmark.worker.library_versions import find_version, list_imported_packages
 
 SCRIPT_MODULE_NAME = "stepmark_job"
@@ -139,7 +140,7 @@ class ProgramRun(NamedTuple):
         return None
 
     def is_newer_than_process(self) -> bool:
-        return self.change_time > START_TIME
+        return self.change_time > START_TIME or clock_history.has_wall_time(self.change_time)
 
 
 def prepare_child_process() -> None:

@@ -27,8 +27,9 @@ from stepmark.data.source import FindOrigin
 from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.generators import list_global_generators
 from stepmark.state.codec.instances import get_package
+from stepmark.state.variables.clock_readings import is_clock_reading
 from stepmark.state.variables.digest import Digester
-from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class, is_handle_class
+from stepmark.state.variables.exemptions import is_exempt_class, is_handle_class
 from stepmark.state.variables.library_values import is_tokenizer_backend
 from stepmark.state.variables.scopes import (
     read_class_attributes,

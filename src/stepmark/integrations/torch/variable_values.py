@@ -14,7 +14,7 @@ import numpy as np
 import torch
 
 from stepmark.state.snapshot.credentials import is_credential_name
-from stepmark.state.variables.exemptions import is_clock_reading
+from stepmark.state.variables.clock_readings import is_clock_reading
 
 MAX_VALUE_BYTES = 4 << 20
 """A larger variable is a cache or a buffer of records."""

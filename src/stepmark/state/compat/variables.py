@@ -9,8 +9,8 @@ from stepmark.errors import MismatchError
 from stepmark.state.codec.instances import set_field
 from stepmark.state.snapshot.format import Array, Change, Structure, Value, get_node_index
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS
+from stepmark.state.variables.clock_readings import is_clock_reading
 from stepmark.state.variables.declarations import Declarations, format_declaration
-from stepmark.state.variables.exemptions import is_clock_reading
 from stepmark.state.variables.scopes import Variable
 
 _VARIABLE_ORIGIN = re.compile(r"<before (?:steps|loop)>(.*)", re.DOTALL)

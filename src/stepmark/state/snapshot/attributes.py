@@ -17,7 +17,8 @@ from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scal
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import SUBMODULES, join_attribute_path
-from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class, is_output_file
+from stepmark.state.variables.clock_readings import is_clock_reading
+from stepmark.state.variables.exemptions import is_exempt_class, is_output_file
 
 _MISSING = object()
 # What a value contains: a mutable container, an instance, or anything else, such as an array.

@@ -29,7 +29,7 @@ from stepmark.state.snapshot.outlines import (
 )
 from stepmark.state.snapshot.paths import join_path
 from stepmark.state.torch.schedulers import check_schedule_path, is_schedule_entry
-from stepmark.state.variables.exemptions import is_clock_reading
+from stepmark.state.variables.clock_readings import is_clock_reading
 
 _NAMED_KINDS = KEYED_KINDS - {"Counter"}
 

@@ -13,10 +13,11 @@ from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
+from stepmark.state.variables.clock_readings import is_clock_reading, is_later_reading
 from stepmark.state.variables.declarations import IDENTITY_SUFFIX, LOADER_SUFFIX, WRITES_SUFFIX
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.environment import EnvironmentCheck
-from stepmark.state.variables.exemptions import is_clock_reading, is_handle_class
+from stepmark.state.variables.exemptions import is_handle_class
 from stepmark.state.variables.mapped_files import MappedFiles
 from stepmark.state.variables.phase_variables import (
     FinishedObjects,
@@ -36,14 +37,15 @@ class VariableBaseline(NamedTuple):
     name: str
     digests: list[int | None]
     """Each value that counts as unchanged."""
-    is_clock_reading: bool
+    clock_reading: object
+    """The value, if it is one."""
     slot_descriptor: MemberDescriptorType | None
     """The value, if it is one. A class has one for each slot, and they are immutable."""
 
     def needs_digest(self, value: object) -> bool:
         if self.slot_descriptor is not None:
             return value is not self.slot_descriptor
-        return not (self.is_clock_reading and is_clock_reading(value))
+        return self.clock_reading is None or not is_later_reading(value, self.clock_reading)
 
 
 class VariableCheck:
@@ -275,10 +277,9 @@ class VariableCheck:
                 else reader.compute_content_digest(value)
             )
         slot_descriptor = value if type(value) is MemberDescriptorType else None
-        self._baselines[key] = VariableBaseline(
-            name, digests, is_clock_reading(value), slot_descriptor
-        )
-        if not self._baselines[key].is_clock_reading:
+        clock_reading = value if is_clock_reading(value) else None
+        self._baselines[key] = VariableBaseline(name, digests, clock_reading, slot_descriptor)
+        if clock_reading is None:
             self._latest_digests[name] = stored_digest
 
     def _create_reader(self, graph: Graph, skipped: Iterable[object] = ()) -> VariableReader:

@@ -1,12 +1,10 @@
 """The values that belong to one process. docs/state.md has the same table."""
 
 import codecs
-import datetime
 import functools
 import io
 import sys
 import tempfile
-import time
 import types
 from typing import Any
 
@@ -40,8 +38,6 @@ _HANDLE_NAMES = {
 }
 """An extension type that declares no module is in `builtins`, like those of the interpreter."""
 _FILE_CLASSES = (io.IOBase, codecs.StreamReaderWriter, tempfile._TemporaryFileWrapper)
-_FIRST_READINGS = {clock: clock() for clock in (time.time, time.monotonic)}
-"""On Linux, perf_counter reads the same clock as monotonic."""
 
 
 class AttributeHolder:
@@ -75,15 +71,3 @@ def is_handle_class(cls: type) -> bool:
 def is_output_file(value: Any) -> bool:
     """A closed file counts, because nothing can be read from it."""
     return issubclass(type(value), _FILE_CLASSES) and (value.closed or not value.readable())
-
-
-def is_clock_reading(value: Any) -> bool:
-    """Whether a clock has shown `value` since this process started. An integer may be a counter."""
-    if type(value) is datetime.datetime:
-        value = time.time() + (value - datetime.datetime.now(value.tzinfo)).total_seconds()
-    return type(value) is float and any(
-        # Shortly after a boot, the monotonic clock passes ordinary settings such as 300.0.
-        first_reading <= value <= clock()
-        and (clock is not time.monotonic or value != round(value, 1))
-        for clock, first_reading in _FIRST_READINGS.items()
-    )

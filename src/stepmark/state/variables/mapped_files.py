@@ -13,6 +13,8 @@ from pathlib import Path
 
 import xxhash
 
+from stepmark.state.variables.clock_readings import clock_history
+
 BLOCK_BYTES = 1 << 20
 SMALL_FILE_BYTES = 4 << 20
 """The total size of the older files that are read. tmpfs may not record a write to a mapping."""
@@ -58,7 +60,8 @@ class MappedFiles:
                         lost_names += [name] * (_hash_block(descriptor, offset) == digest)
                         continue
                     status = os.fstat(descriptor)
-                    is_new = status.st_mtime >= _START_TIME
+                    write_time = status.st_mtime
+                    is_new = write_time >= _START_TIME or clock_history.has_wall_time(write_time)
                     if is_new or status.st_size <= remaining_bytes:
                         remaining_bytes -= 0 if is_new else status.st_size
                         self._baselines[key] = path, _hash_blocks(descriptor)
