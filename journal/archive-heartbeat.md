@@ -24,10 +24,10 @@ The file names its launch, so an archive with that launch's outcome needs no wai
 
 ## Cost
 
-One listing and one write of 24 bytes every 5 s, in a thread of the leader. After a loss, the successor's first copy starts 20 s later, while its steps go on. If it ends sooner, its exit waits for that.
+One listing, one read and one write of 32 bytes every 5 s, in a thread of the leader. After a loss, the successor's first copy starts 20 s later, while its steps go on. If it ends sooner, its exit waits for that.
 A successor that starts within 20 s of the loss also waits for the rest of that time.
 
 ## Left
 
 A job that writes no heartbeat looks lost: one of 0.5.0, one without a leader or a route to the store, and a resume that is not accepted yet, which may not write to the archive.
-A copy of the run directories has the job's id, so with the same `--archive` it looks like a job that has moved. `test_copy_of_a_running_job_does_not_take_its_archive` is the expected failure.
+A copy of the run directories is [refused while the original runs](bugs/copy_takes_running_archive.md). Otherwise it looks like a job that has moved.

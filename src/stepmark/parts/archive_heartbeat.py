@@ -2,6 +2,7 @@
 
 The leader of an accepted launch keeps rewriting one file. Another job continues the archive only
 if the archive has that launch's outcome, or once the file has stayed unchanged for its timeout.
+So does another launch of the same job, because it may run on a copy of the job's directories.
 """
 
 import struct
@@ -13,14 +14,14 @@ from typing import NamedTuple
 from stepmark.errors import CorruptionError, UsageError
 from stepmark.parts.archive import RECORD_NAME, WRITER_NAME, Archive, list_copy_ids
 from stepmark.parts.external_directory import ExternalDirectory, open_external_directory
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.record import ArchiveState, ControlRecord
 
 HEARTBEAT_PREFIX = "heartbeat."
 EXPIRY_INTERVALS = 4
 """An interval is one failure timeout, so the file outlasts a change of the leader."""
 MAX_TIMEOUT_SECONDS = 600.0
 POLLS_PER_TIMEOUT = 20
-_LAYOUT = struct.Struct("<QQQ")
+_LAYOUT = struct.Struct("<QQQQ")
 
 
 class _Heartbeat(NamedTuple):
@@ -28,16 +29,33 @@ class _Heartbeat(NamedTuple):
     """Of the writer's launch."""
     timeout_milliseconds: int
     unix_nanoseconds: int
+    launch_id: int
+    """Of the writer."""
+
+    @property
+    def timeout_seconds(self) -> float:
+        return min(self.timeout_milliseconds / 1000, MAX_TIMEOUT_SECONDS)
+
+    def get_age_seconds(self) -> float:
+        return time.time() - self.unix_nanoseconds / 1e9
+
+    def is_of_launch(self, first_generation: int, state: ArchiveState) -> bool:
+        """Two copies of a job may resume in the same generation, but not with the same launcher."""
+        return self.first_generation == first_generation and self.launch_id in state.version_vector
 
 
 def write_heartbeat(
     directory: ExternalDirectory, record: ControlRecord, interval_seconds: float
 ) -> None:
-    """Write nothing unless record's job is the archive's newest writer."""
+    """Write only if record's job is the archive's newest writer, and no other launch of it runs."""
     if _find_writer(directory.list_sizes()) != record.job_id:
         return
+    generation, vector = record.launch.first_generation, record.archive.version_vector
+    if _find_other_launch(directory, record.job_id, generation, record.archive):
+        return
     timeout_milliseconds = round(1000 * EXPIRY_INTERVALS * interval_seconds)
-    heartbeat = _Heartbeat(record.launch.first_generation, timeout_milliseconds, time.time_ns())
+    launch_id = max(vector, key=vector.__getitem__, default=0)
+    heartbeat = _Heartbeat(generation, timeout_milliseconds, time.time_ns(), launch_id)
     directory.write(f"{HEARTBEAT_PREFIX}{record.job_id}", _LAYOUT.pack(*heartbeat))
 
 
@@ -54,17 +72,30 @@ def check_writer_has_ended(
     first = _read_heartbeat(directory, job_id)
     if first is None or _has_outcome(directory, job_id, first):
         return
-    timeout = min(first.timeout_milliseconds / 1000, MAX_TIMEOUT_SECONDS)
-    age_seconds = max(0.0, time.time() - first.unix_nanoseconds / 1e9) * may_compare_clocks
-    deadline = time.monotonic() + timeout - age_seconds
-    while time.monotonic() < deadline:
-        time.sleep(timeout / POLLS_PER_TIMEOUT)
-        handle_poll()
-        if _read_heartbeat(directory, job_id) != first:
-            raise UsageError(
-                f"{directory.url} is the archive of a job that still runs; "
-                "end that job first, or pass another --archive"
-            )
+    age_seconds = first.get_age_seconds() * may_compare_clocks
+    if _wait_for_renewal(directory, job_id, first, age_seconds, handle_poll):
+        raise UsageError(
+            f"{directory.url} is the archive of a job that still runs; "
+            "end that job first, or pass another --archive"
+        )
+
+
+def check_other_launch_has_ended(
+    directory: ExternalDirectory,
+    job_id: int,
+    first_generation: int,
+    state: ArchiveState,
+    handle_poll: Callable[[], None],
+) -> None:
+    """Raise UsageError if a launch of job_id runs that did not begin in first_generation."""
+    if (first := _find_other_launch(directory, job_id, first_generation, state)) is None:
+        return
+    renewed = _wait_for_renewal(directory, job_id, first, first.get_age_seconds(), handle_poll)
+    if renewed and not renewed.is_of_launch(first_generation, state):
+        raise UsageError(
+            f"{directory.url} is the archive of another copy of this job's run directories, which "
+            "still runs; end that job first, or pass another --archive"
+        )
 
 
 def check_import_destination(url: str | None) -> None:
@@ -83,6 +114,34 @@ def list_other_heartbeats(names: Collection[str], job_id: int) -> list[str]:
         and name.removeprefix(HEARTBEAT_PREFIX).isdecimal()
         and name != own_name
     ]
+
+
+def _find_other_launch(
+    directory: ExternalDirectory, job_id: int, first_generation: int, state: ArchiveState
+) -> _Heartbeat | None:
+    """Return an unexpired heartbeat. Its age counts, or each resume would wait for the timeout."""
+    heartbeat = _read_heartbeat(directory, job_id)
+    if heartbeat is None or heartbeat.is_of_launch(first_generation, state):
+        return None
+    is_expired = abs(heartbeat.get_age_seconds()) >= heartbeat.timeout_seconds
+    return None if is_expired or _has_outcome(directory, job_id, heartbeat) else heartbeat
+
+
+def _wait_for_renewal(
+    directory: ExternalDirectory,
+    job_id: int,
+    first: _Heartbeat,
+    age_seconds: float,
+    handle_poll: Callable[[], None],
+) -> _Heartbeat | None:
+    """Return the heartbeat that replaces first, or None once first has expired."""
+    deadline = time.monotonic() + first.timeout_seconds - max(0.0, age_seconds)
+    while time.monotonic() < deadline:
+        time.sleep(first.timeout_seconds / POLLS_PER_TIMEOUT)
+        handle_poll()
+        if (heartbeat := _read_heartbeat(directory, job_id)) != first:
+            return heartbeat or first  # Another job has taken the archive, and deleted the file.
+    return None
 
 
 def _find_writer(names: Collection[str]) -> int:

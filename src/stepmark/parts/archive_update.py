@@ -31,7 +31,11 @@ from stepmark.parts.archive import (
     list_rollback_notes,
     parse_copy_id,
 )
-from stepmark.parts.archive_heartbeat import check_writer_has_ended, list_other_heartbeats
+from stepmark.parts.archive_heartbeat import (
+    check_other_launch_has_ended,
+    check_writer_has_ended,
+    list_other_heartbeats,
+)
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, Chunk, ExternalDirectory
 from stepmark.protocol.archive import (
     ArchiveInventory,
@@ -91,7 +95,7 @@ class ArchiveUpdate:
         is_own = base.job_id == self._id.job_id
         if is_own and get_untracked_time(base) not in (None, *work.commit_times):
             raise UsageError(describe_untracked_history(self._directory.url))
-        self._id = self._id._replace(epoch=self._choose_epoch(sizes, base))
+        self._id = self._id._replace(epoch=self._choose_epoch(sizes, base, work))
         self._directory.write(WRITER_NAME + self._id.format_suffix(), b"\n")
         sizes = self._list_unless_fenced()
         base_id, base, deleted_time = self._read_base_or_withdraw(sizes, work.version, work.state)
@@ -182,11 +186,18 @@ class ArchiveUpdate:
     def _verify_object(self, stored: StoredObject) -> None:
         self._archive.verify_object(stored, self._handle_progress)
 
-    def _choose_epoch(self, sizes: Mapping[str, int], base: ControlRecord) -> int:
+    def _choose_epoch(self, sizes: Mapping[str, int], base: ControlRecord, work: OpenCopy) -> int:
         ids = sorted(list_copy_ids(sizes, RECORD_NAME) + list_copy_ids(sizes, WRITER_NAME))
         if not ids:
             return 1
         if ids[-1].job_id == self._id.job_id:
+            check_other_launch_has_ended(
+                self._directory,
+                self._id.job_id,
+                work.first_generation,
+                work.state,
+                self._handle_progress,
+            )
             return ids[-1].epoch
         is_superseded = any(copy_id.job_id == self._id.job_id for copy_id in ids)
         if is_superseded or base is _EMPTY_RECORD:

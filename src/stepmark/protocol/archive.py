@@ -34,6 +34,8 @@ class OpenCopy(Struct, frozen=True, tag=True):
     state: ArchiveState
     commit_times: tuple[float, ...] = ()
     """The unix_time of each checkpoint that the job retains."""
+    first_generation: int = 0
+    """Of the job's launch."""
 
 
 class CopyObject(Struct, frozen=True, tag=True):

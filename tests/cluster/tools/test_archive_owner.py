@@ -131,11 +131,35 @@ def test_only_a_rollback_of_the_original_machines_marks_the_archive(machines, tm
     assert len(list(archive.glob("rollback.*"))) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
 def test_copy_of_a_running_job_does_not_take_its_archive(tmp_path):
     directory, record = create_archive(tmp_path, first_generation=1)
     with renew_heartbeat(directory, record), pytest.raises(UsageError, match="still runs"):
         start_copy(directory, record.job_id, 2)
+
+
+@pytest.mark.parametrize(
+    ("first_generation", "version_vector", "is_written"),
+    [(1, {1: 1, 2: 2}, True), (1, {2: 2}, False), (2, {1: 1, 2: 2}, False)],
+    ids=["next leader", "copy in the same generation", "copy in a later generation"],
+)
+def test_only_its_own_launch_replaces_an_unexpired_heartbeat(
+    tmp_path, first_generation, version_vector, is_written
+):
+    directory, record = create_archive(tmp_path, first_generation=1)
+    write_heartbeat(directory, record, ANY_INTERVAL_SECONDS)
+    previous = (tmp_path / "heartbeat.7").read_bytes()
+    state = replace(record.archive, version_vector=version_vector)
+    record = record.replace_launch(first_generation=first_generation).replace_index(archive=state)
+    write_heartbeat(directory, record, ANY_INTERVAL_SECONDS)
+    assert ((tmp_path / "heartbeat.7").read_bytes() != previous) == is_written
+
+
+@pytest.mark.parametrize("outcome", [None, Outcome("stopped")], ids=["crashed", "stopped"])
+def test_resume_continues_the_archive_of_its_previous_launch(tmp_path, outcome):
+    directory, record = create_archive(tmp_path, first_generation=1, outcome=outcome)
+    write_heartbeat(directory, record, ANY_INTERVAL_SECONDS if outcome else 0.05)
+    start_copy(directory, record.job_id, 2)()
+    assert list_steps(directory) == [1, 2]
 
 
 def test_request_without_a_reply_does_not_stop_the_heartbeat(tmp_path, monkeypatch):

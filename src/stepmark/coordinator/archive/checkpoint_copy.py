@@ -351,7 +351,8 @@ class CheckpointCopy:
                 item.start - segments[0].offset,
             )
         if item == "open":
-            return OpenCopy(record.version, record.archive, list_commit_times(record))
+            times, generation = list_commit_times(record), record.launch.first_generation
+            return OpenCopy(record.version, record.archive, times, generation)
         return PublishCopy(
             self._create_addition(record), record.archive, tuple(self._damaged_files)
         )

@@ -1,0 +1,10 @@
+# A copy of a running job took its archive
+
+- **Found by** a developer, a model, as a gap of [the heartbeat](../archive-heartbeat.md).
+- **Symptom.** A copy of the run directories was started with the original's `--archive`. If it published first, the original's copies were refused.
+- **Cause.** The copy has the job's id, and its version vector descends from the archive's. Only a job with another id read the heartbeat.
+- **Fix.** The heartbeat names its launch by the first generation and the leader's launcher. A launch that finds the unexpired heartbeat of another one does not replace it,
+  and its copy is refused if that file is renewed. The version vector alone was rejected by reading: an original without a commit since the copy looks like an ancestor.
+- **Tests.** `test_copy_of_a_running_job_does_not_take_its_archive` and the two after it in `tests/cluster/tools/test_archive_owner.py`.
+- **Cost.** A resume within 20 s of a crash delays its first archive copy for the rest of that time. The file grows from 24 to 32 bytes, and `OpenCopy` has one more field.
+- **Left.** Expiry compares clocks here, or every resume after a crash would wait 20 s. So a skew of 15 s can hide the original. A copy of a stopped job equals a job that has moved.
