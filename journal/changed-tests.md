@@ -873,3 +873,7 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 | Is the replacement as strict as it can be? | Yes, with the test that signals three together. No set of voters serves both a reclaim of those three and the loss of any two machines. |
 | Does an ordinary end lower the safety? | Not with five machines that are ended one by one or in pairs. Three that are ended together, over 15 s before the rest, leave a parity of 1, which is a [known issue](../docs/known-issues.md). |
 | Do its neighbours hold? | No: `test_ending_seven_serving_machines_one_by_one_keeps_five_voters` [hid a bug](bugs/serial_shutdown_confines_served_job.md). **Tightened:** it also runs six machines, and a gap of 1 s. |
+
+## Serving machines in pairs
+
+`test_ending_serving_machines_in_pairs_keeps_five_voters` also runs nine machines, and ends pairs until two or three remain. For six and seven machines, its steps are unchanged. Only six is still an expected failure.

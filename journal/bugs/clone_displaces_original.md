@@ -32,5 +32,9 @@ It tries each process once, and the ignored disk deletes nothing. The first vers
 
 **Its cost.** A hopeless launch with a duplicate fails one generation later, and the record may then name the duplicate.
 
-**Also open,** found by a tester, a model, on real processes. A hopeless launch gave the node id to a stale clone. The fragments were put back, and all four machines restarted.
+**A late original,** found by a tester, a model, on real processes. A hopeless launch gave the node id to a stale clone. The fragments were put back, and all four machines restarted.
 One of ten such restarts failed with `damaged beyond repair`, 50 ms into its generation and without trying the original, which had the fragment and kept it. Probably the original had not reported yet, because the trial waits for no disk.
+
+**Third fix.** During its first failure timeout, a coordinator postpones a failure for lost fragments, and tries any duplicate that reports meanwhile. It starts no rank and no repair then.
+The first version let running repairs finish, and their objects, which only the clone had, made the original useless. The test is `test_restart_waits_for_a_displaced_original_that_starts_after_the_first_error`.
+A hopeless launch fails up to 5 s later. Nothing records that a displaced disk exists, so a longer wait would delay every such failure.

@@ -15,7 +15,10 @@ The rule now depends on how many commands wait at once. An operator who ends the
 
 **Cost.** Three of five serving commands that are ended together wait 15 s, then move their data, and leave a parity of 1 until they serve the job again. The same holds for a running job.
 
-**Still open.** A notice to a single machine that leaves two moves nothing. The leader sees the same events as when an operator ends the third of five commands and keeps the disks.
+**A stopping job.** The rule also applied between `stop` and the outcome, where a single notice thus lost the job. It now needs an outcome, so a stopping job moves its data like a running one
+(`test_stopping_job_moves_to_two_machines_for_a_single_notice`). That stop takes up to 15 s and one transfer longer.
+
+**Still open.** After the outcome, a notice to a single machine that leaves two moves nothing. The leader sees the same events as when an operator ends the third of five commands and keeps the disks.
 One case needs a quorum of the two remaining machines. The other needs a quorum of the three that have left, if it is to survive any two losses. Those sets are disjoint, so no choice of voters serves both.
 The served case of `test_second_wave_of_notices_leaves_two_machines_with_a_majority` with a single last machine is the expected failure.
 

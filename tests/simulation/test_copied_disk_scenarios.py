@@ -598,6 +598,16 @@ def test_displaced_original_supplies_the_fragments_that_its_clone_lacks(has_clon
     cluster.run_until_step(cluster.get_committed_step() + 2)
 
 
+def test_restart_waits_for_a_displaced_original_that_starts_after_the_first_error():
+    cluster, original, _ = displace_original()
+    cluster.hosts.remove(original)
+    cluster.relaunch_job()
+    cluster.run_for(0.8 * FAILURE_TIMEOUT)
+    cluster.hosts.append(original)
+    cluster.start(original)
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
 def test_original_supplies_a_checkpoint_that_the_ranks_cannot_restore_from_its_clone():
     cluster, original, clone = displace_original()
     for fragment, content in original.disk.fragments.items():

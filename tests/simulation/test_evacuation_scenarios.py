@@ -375,13 +375,13 @@ def test_no_serving_machine_is_released_as_needed_just_before_the_last_notices(l
     assert (len(status.released_launchers), status.needed_data_machines) == (7, ())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-@pytest.mark.parametrize("machine_count", [6, 7])
+@pytest.mark.parametrize("machine_count", [pytest.param(6, marks=SERVED_JOB_ISSUE), 7, 9])
 def test_ending_serving_machines_in_pairs_keeps_five_voters(machine_count):
     cluster = start_machines(machine_count, 2, step_count=14)
     cluster.run_to_end()
     serve_job(cluster)
-    for hosts in (cluster.hosts[-2:], cluster.hosts[-4:-2]):
+    for end_index in range(machine_count, 3, -2):
+        hosts = cluster.hosts[end_index - 2 : end_index]
         for host in hosts:
             send_notice(cluster, host, reclaim_host=cluster.cut_power)
         cluster.run_until(lambda hosts=hosts: not any(host.processes for host in hosts))

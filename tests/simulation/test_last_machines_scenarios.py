@@ -57,6 +57,16 @@ def test_stopping_job_moves_to_two_machines():
     reclaim_hosts(cluster, cluster.hosts[2:])
 
 
+def test_stopping_job_moves_to_two_machines_for_a_single_notice():
+    cluster = start_fleet(5, 2)
+    *lost, signalled = cluster.hosts[2:]
+    for host in lost:
+        cluster.lose_host(host)
+    cluster.run_for(1.1 * cluster.config.failure_timeout)
+    cluster.send_command(Command("stop"))
+    reclaim_hosts(cluster, [signalled])
+
+
 def test_job_moves_to_two_machines_during_its_last_archive_copy():
     cluster = start_fleet(5, 2, step_count=12, options={"archive_destination": ARCHIVE_URL})
     cluster.run_until(lambda: cluster.checker.newest.outcome, TIMEOUT_SECONDS)

@@ -50,7 +50,7 @@ class DrainPlan(NamedTuple):
     needs_other_voters: bool = False
     """The job ends, and a change of the voters must let the remaining nodes restart it."""
     is_serial_exit: bool = False
-    """One command leaves a job that has ended. SIGTERM may be ending all, whose disks stay."""
+    """Commands leave a job that has ended. SIGTERM may be ending all, whose disks stay."""
 
     @property
     def is_pending(self) -> bool:
@@ -192,7 +192,7 @@ class Drains:
         evacuation = (
             self._choose_evacuation(record, chosen + forced_requests) if signalled else None
         )
-        if (is_stopping or record.outcome) and self._is_single_exit(now, signalled, evacuation):
+        if record.outcome and self._is_single_exit(now, signalled, evacuation):
             evacuation = None  # SIGTERM may be ending the commands one by one, whose disks stay.
         may_go_on = not (is_ending or (evacuation and self._lacks_storage(record, chosen)))
         if may_go_on and self._may_proceed(record, chosen):
@@ -296,7 +296,8 @@ class Drains:
         storage_count = len(remaining.intersection(self._registry.storage))
         may_remove_votes &= storage_count >= MIN_EVACUATION_DOMAINS
         lacks_quorum = not has_quorum(record, dict.fromkeys(remaining, False))
-        if record.outcome and len(leaving.keys() & self._registry.storage.keys()) == 1:
+        is_single = len(leaving.keys() & self._registry.storage.keys()) == 1
+        if record.outcome and (is_single or storage_count >= MINIMUM_VOTERS):
             plan = plan._replace(is_serial_exit=True)  # Three voters would survive only one loss.
             lacks_quorum = not has_majority(record, remaining)
         kept = set(remaining)

@@ -12,7 +12,7 @@ from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
 from stepmark.coordinator.checkpoint.open_attempt import OpenAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
-from stepmark.coordinator.checkpoint.rewrites import Rewrites
+from stepmark.coordinator.checkpoint.rewrites import RewriteLimits, Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.drains import Drains
@@ -115,6 +115,8 @@ class Leader:
         self._must_stop = False
         self._duplicate: StorageReport | None = None
         """The ignored disk that the next generation tries, in place of a failure of this one."""
+        self._damage_message = ""
+        """The launch fails with it unless a disk that has the lacking fragments reports in time."""
         self._decision = OutcomeDecision(context, operations)
         self._writer = RecordWriter(
             LaunchWriter(context, self.formation),
@@ -178,18 +180,23 @@ class Leader:
         self.recorder.advance_clock(now, self.record, is_running)
         decision = LeaderDecision.CONTINUE
         try:
+            if message := self._damage_message:
+                self._damage_message = ""
+                raise CorruptionError(message)
             if self._outcome is None and self.record.outcome is None:
                 self.recorder.observe_machines(self.record, self.draining)
                 self.archive.check_owner(self.record)
                 if job_conflict:
                     raise StepmarkError(job_conflict)
                 decision = self._advance_job(now)
-            if decision is LeaderDecision.CONTINUE:
+            if decision is LeaderDecision.CONTINUE and not self._damage_message:
                 self._advance_rewrites(now)
                 self._advance_archive(now)
                 self._write_record(now)
         except StepmarkError as error:
-            self._fail_launch(str(error), isinstance(error, CorruptionError))
+            self._fail_launch(now, str(error), isinstance(error, CorruptionError))
+        if self._damage_message:  # A repair would add objects that the displaced disk lacks.
+            self.rewrites.advance_tasks(now, self.record, self.storage, RewriteLimits())
         if self._duplicate:
             decision = LeaderDecision.START_GENERATION
         if self.group and self.group.is_running:
@@ -276,7 +283,7 @@ class Leader:
                 return LeaderDecision.START_GENERATION
             if diagnosis.cause == "fatal":
                 error_types = (r.failure.error_type for r in group.reports if r.failure)
-                self._fail_launch(diagnosis.message, CorruptionError.__name__ in error_types)
+                self._fail_launch(now, diagnosis.message, CorruptionError.__name__ in error_types)
             else:
                 self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
             return LeaderDecision.CONTINUE
@@ -390,8 +397,9 @@ class Leader:
             return None
         if (step := record.get_committed_step()) > (context.config.stop_at_step or step):
             self._fail_launch(
+                now,
                 f"--stop-at-step {context.config.stop_at_step} precedes the committed step {step}; "
-                "first run `stepmark rollback`, or start from an archive with --from-step"
+                "first run `stepmark rollback`, or start from an archive with --from-step",
             )
             return None
         if refusal := find_resize_refusal(context, record):
@@ -433,10 +441,14 @@ class Leader:
         outcome = Outcome(state, message, blocking, reached_step=reached_step)
         self._decision.end_launch(self.record, outcome)
 
-    def _fail_launch(self, message: str, lacks_fragments: bool = False) -> None:
+    def _fail_launch(self, now: float, message: str, lacks_fragments: bool = False) -> None:
         if lacks_fragments and not (self._outcome or self.record.outcome):
-            self._duplicate = self._context.registry.find_untried_duplicate()
+            registry = self._context.registry
+            self._duplicate = registry.find_untried_duplicate()
             if self._duplicate:
+                return
+            if now - registry.start_time < self._context.config.failure_timeout:
+                self._damage_message = message  # A displaced disk may have yet to connect.
                 return
         self._decision.fail_launch(self.record, message, bool(self.group and self.group.is_running))
 
