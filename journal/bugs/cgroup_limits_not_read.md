@@ -1,5 +1,3 @@
-Status: open
-
 # Two kinds of cgroup limit are ignored
 
 **Found by** the tester of assumptions, a model.
@@ -15,4 +13,7 @@ kill a process.
 
 **Elsewhere.** By reading: Packing and prestart admission use the same figures.
 
-**Test.** `tests/known_bugs/assumptions/cgroup_limits_not_read.py`, an expected failure. No fix has been tried.
+**Fix.** A cgroup's limit is the least of `memory.max`, `memory.high`, `memory.limit_in_bytes` and `hierarchical_memory_limit`. What other containers
+use of an invisible ancestor's limit cannot be read.
+
+**Test.** `test_available_memory_of_host_and_limited_cgroups` in `tests/unit/agent/test_memory_usage.py`. The script holds in both variants.

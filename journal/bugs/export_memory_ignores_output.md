@@ -1,5 +1,3 @@
-Status: open
-
 # `export` exceeds its 4 GiB of memory when the ranks have emitted much
 
 **Found by** the limits tester, a model.
@@ -16,4 +14,9 @@ machine.
 **Elsewhere.** `stepmark archive` uses the same threads. `output` and `metrics` took 900 MB for 1.8 GB of one rank's output, although they "read up to
 64 MiB ahead".
 
-**Test.** `tests/known_bugs/limits/export_memory_ignores_output.py`, an expected failure. No fix has been tried.
+**Fix.** The number of threads follows the largest part or segment, and the export writes the emitted ranges without joining them. One thread still
+holds two segments, as do `output` and `metrics`: a segment's digest is checked before any of it is used. The manual now says so.
+
+**Cost.** Output in segments of over 128 MiB is copied by fewer than 8 threads.
+
+**Test.** `test_ranks_with_large_output_are_copied_one_at_a_time` in `tests/cluster/tools/test_export_command.py`. The script holds.

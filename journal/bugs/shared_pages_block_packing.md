@@ -1,5 +1,3 @@
-Status: open
-
 # Shared pages inflate a rank's peak, so a job without spares waits
 
 **Found by** the tester of assumptions, a model.
@@ -15,4 +13,14 @@ current `RssFile`, but `VmHWM` includes earlier mappings. The record keeps that 
 **Elsewhere.** By reading: `PrestartMemory.update_policy` treats the excess as future growth and discards standbys. After unmapping, `MemoryMode`
 moves snapshots to disk needlessly.
 
-**Test.** `tests/known_bugs/assumptions/shared_pages_block_packing.py`, an expected failure. No fix has been tried.
+**Fix.** `agent/process_memory.py` measures both parts.
+
+- Children count with their proportional share (`Pss_Anon`) of what the worker does not map. That walks page tables, so a thread does it, within 1% of
+  a core, and only for a worker with children. Reading them in the agent's loop could delay heartbeats by seconds. A fault count would be cheaper, but
+  misses huge pages and the copies that the worker's own writes leave to the children.
+- The agent keeps each process's peak from the set-up on. When the mapped pages have fallen since the last sample, it ignores and resets `VmHWM`.
+
+**Cost.** A child's peak between two measurements is not seen, nor the worker's in a second in which it unmaps a file. A file that is mapped, read and
+unmapped entirely between two samples still counts.
+
+**Test.** The last two tests of `tests/unit/agent/test_memory_usage.py`. The script holds in both variants.

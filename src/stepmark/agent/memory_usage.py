@@ -2,8 +2,8 @@
 
 import math
 import os
-import re
 import socket
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path, PurePath
@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import xxhash
 
+from stepmark.agent.process_memory import DescendantMemory, ProcessPeaks, read_sizes
 from stepmark.protocol.packing import MemoryReport
 from stepmark.protocol.process import list_children
 
@@ -22,10 +23,11 @@ IDLE_BUFFER_BYTES = 64 << 10
 TOLERANCE = 0.02
 """The report stays as it is until a size has changed by this fraction, to keep heartbeats small."""
 _CGROUP_FILES = {
-    "": ("memory.max", "memory.current", ""),
-    "memory": ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
+    "": (("memory.max", "memory.high"), "memory.current", ""),
+    "memory": (("memory.limit_in_bytes",), "memory.usage_in_bytes", "total_"),
 }
-"""By controller, for cgroups 2 and 1: the limit, the usage, and the prefix in memory.stat."""
+"""By controller, for cgroups 2 and 1: the limits, the usage, and the prefix in memory.stat."""
+_CACHE_KEYS = ("active_file", "inactive_file")
 
 
 class Headroom(NamedTuple):
@@ -43,7 +45,7 @@ class MemoryUsage:
         self.headroom = Headroom()
         """It is replaced by each sample."""
         self._buffer_count = min(len(buffer_descriptors), buffer_limit)
-        self._buffer_bytes = 0
+        self._peaks, self._descendants = ProcessPeaks(), DescendantMemory()
         self._buffers = buffer_descriptors
         self._may_pack = may_pack
         self._sample_time = -math.inf
@@ -72,26 +74,26 @@ class MemoryUsage:
         elif now - self._sample_time < SAMPLE_SECONDS and not (is_first_snapshot or has_grown):
             return self._report
         self._sample_time = now
-        other_pids = {os.getpid(), *list_children(os.getpid())} - {worker_pid}
-        other_bytes = sum(_read_process_sizes(pid).get("RssAnon", 0) for pid in other_pids)
+        sizes = self._peaks.sample_processes({worker_pid, os.getpid(), *list_children(os.getpid())})
+        worker_bytes, other_bytes = sizes.pop(worker_pid), sum(sizes.values())
+        descendant_bytes = self._descendants.sample_bytes(worker_pid)
         buffer_sizes = sorted(512 * os.fstat(descriptor).st_blocks for descriptor in self._buffers)
         buffer_bytes = sum(buffer_sizes)
         releasable_bytes = sum(size for size in buffer_sizes[:-1] if size > IDLE_BUFFER_BYTES)
-        if buffer_bytes < self._buffer_bytes:
-            _reset_peak(worker_pid)
-        self._buffer_bytes = buffer_bytes
         peak_bytes = self._report.peak_bytes
         if stepping_rank is not None:
-            self._worker_peak_bytes = max(self._worker_peak_bytes, _read_tree_peak(worker_pid))
+            tree_peak_bytes = self._peaks.get_peak_bytes(worker_pid) + descendant_bytes
+            self._worker_peak_bytes = max(self._worker_peak_bytes, tree_peak_bytes)
             self._other_peak_bytes = max(self._other_peak_bytes, other_bytes - prestarted_bytes)
             full_buffer_bytes = self._buffer_count * (part_size or self._worker_peak_bytes)
             full_buffer_bytes = max(buffer_bytes, full_buffer_bytes)
             peak_bytes = self._worker_peak_bytes + self._other_peak_bytes
             peak_bytes += full_buffer_bytes
             has_part_size = part_size > 0
-        used_bytes = _read_process_sizes(worker_pid).get("RssAnon", 0) + other_bytes + buffer_bytes
+        used_bytes = worker_bytes + other_bytes + buffer_bytes
         pools = read_available_bytes()
-        growth_bytes = max(0, max(self._worker_peak_bytes, part_size) - _read_tree_size(worker_pid))
+        tree_bytes = worker_bytes + descendant_bytes
+        growth_bytes = max(0, max(self._worker_peak_bytes, part_size) - tree_bytes)
         growth_bytes += max(0, self._buffer_count * part_size - buffer_bytes)
         self.headroom = Headroom(part_size, growth_bytes, min(pools.values()) + prestarted_bytes)
         report = MemoryReport(
@@ -128,16 +130,16 @@ def read_available_bytes(root: Path = Path("/")) -> dict[int, int]:
     host_id = socket.gethostname()
     with suppress(OSError):
         host_id = (root / "proc/sys/kernel/random/boot_id").read_text()
-    sizes = _read_sizes(root / "proc/meminfo")
+    sizes = read_sizes(root / "proc/meminfo")
     pools = {0: sizes.get("MemAvailable", 0)}
-    pools.update(_iterate_cgroup_headroom(root, sizes.get("MemTotal", math.inf)))
+    pools.update(_iterate_cgroup_headroom(root, sizes.get("MemTotal", sys.maxsize)))
     return {
         xxhash.xxh3_64_intdigest(f"{host_id} {inode}".encode()): max(0, size)
         for inode, size in pools.items()
     }
 
 
-def _iterate_cgroup_headroom(root: Path, host_bytes: float) -> Iterator[tuple[int, int]]:
+def _iterate_cgroup_headroom(root: Path, host_bytes: int) -> Iterator[tuple[int, int]]:
     """Yield the inode and the available bytes of each cgroup whose limit is below host_bytes.
 
     A container may have its own cgroup at the mount point, so missing directories are normal.
@@ -148,50 +150,18 @@ def _iterate_cgroup_headroom(root: Path, host_bytes: float) -> Iterator[tuple[in
     for _, controller, name in (line.split(":", 2) for line in lines):
         if controller not in _CGROUP_FILES:
             continue
-        limit_name, usage_name, prefix = _CGROUP_FILES[controller]
+        limit_names, usage_name, prefix = _CGROUP_FILES[controller]
         group = PurePath(name.lstrip("/"))
         for ancestor in (group, *group.parents):
             directory = root / "sys/fs/cgroup" / controller / ancestor
-            with suppress(OSError, ValueError):  # The limit may be "max".
-                if (limit := int((directory / limit_name).read_text())) >= host_bytes:
-                    continue
-                usage = int((directory / usage_name).read_text())
-                sizes = _read_sizes(directory / "memory.stat")
-                cached = sum(sizes.get(prefix + key, 0) for key in ("active_file", "inactive_file"))
-                yield directory.stat().st_ino, limit - usage + cached
-
-
-def _read_tree_peak(pid: int) -> int:
-    """Return the peak of pid and its descendants, without mapped files and shared memory."""
-    sizes = _read_process_sizes(pid)
-    peak_bytes = sizes.get("VmHWM", 0) - sizes.get("RssFile", 0) - sizes.get("RssShmem", 0)
-    with suppress(OSError):  # A process may exit at any time.
-        peak_bytes += sum(map(_read_tree_peak, list_children(pid)))
-    return peak_bytes
-
-
-def _read_tree_size(pid: int) -> int:
-    size = _read_process_sizes(pid).get("RssAnon", 0)
-    with suppress(OSError):
-        size += sum(map(_read_tree_size, list_children(pid)))
-    return size
-
-
-def _reset_peak(pid: int) -> None:
-    """VmHWM includes the buffers that have been released since."""
-    with suppress(OSError):
-        Path(f"/proc/{pid}/clear_refs").write_text("5")
-
-
-def _read_process_sizes(pid: int) -> dict[str, int]:
-    return _read_sizes(Path(f"/proc/{pid}/status"))
-
-
-def _read_sizes(path: Path) -> dict[str, int]:
-    """Return the bytes of each line "NAME: 1 kB" or "NAME 1024"; nothing if path is unreadable."""
-    try:
-        text = path.read_text(errors="replace")
-    except OSError:
-        return {}
-    matches = re.findall(r"^(\w+):?[ \t]+(\d+)( kB)?$", text, re.MULTILINE)
-    return {name: int(number) * (1024 if unit else 1) for name, number, unit in matches}
+            sizes = read_sizes(directory / "memory.stat")
+            # In version 1, only this field shows the limit of an ancestor outside the container.
+            limit = sizes.get("hierarchical_memory_limit", sys.maxsize)
+            for limit_name in limit_names:
+                with suppress(OSError, ValueError):  # The limit may be "max".
+                    limit = min(limit, int((directory / limit_name).read_text()))
+            with suppress(OSError):
+                if limit < host_bytes:
+                    usage = int((directory / usage_name).read_text())
+                    cached = sum(sizes.get(prefix + key, 0) for key in _CACHE_KEYS)
+                    yield directory.stat().st_ino, limit - usage + cached

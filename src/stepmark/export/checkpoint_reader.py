@@ -19,7 +19,10 @@ from stepmark.reader.view import CommittedView, check_rank
 
 MAX_THREADS = 8
 COPIES_PER_RANK = 4
-"""A rank in progress holds its part, the decoded state and two copies of the encoded file."""
+"""A rank in progress holds its part, the decoded state and two copies of the encoded file.
+
+For its output, it holds two segments, their parity and an upload's buffer.
+"""
 MAX_MEMORY_BYTES = 4 << 30
 ResultT = TypeVar("ResultT")
 
@@ -76,7 +79,9 @@ class CheckpointReader:
 
     def _choose_thread_count(self) -> int:
         machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-        rank_bytes = COPIES_PER_RANK * max(part.size for part in self.checkpoint.parts)
+        sizes = [part.size for part in self.checkpoint.parts]
+        sizes += (s.stored.size for segments in self.record.outputs.values() for s in segments)
+        rank_bytes = COPIES_PER_RANK * max(sizes)
         return max(1, min(MAX_THREADS, min(MAX_MEMORY_BYTES, machine_bytes // 4) // rank_bytes))
 
     def _check_retained(self, view: CommittedView) -> None:

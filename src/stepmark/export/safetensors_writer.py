@@ -134,12 +134,12 @@ class _RankExporter:
                     offset += chunk.size
                     lost_ranges.append((chunk.offset, offset))
                     continue
-                pieces = list(iterate_emitted(chunk, offset))
-                emitted = pieces[0] if len(pieces) == 1 else memoryview(b"".join(pieces))
+                sizes.append(0)
+                for emitted in iterate_emitted(chunk, offset):
+                    hasher.update(emitted)
+                    sizes[-1] += len(emitted)
+                    yield emitted
                 offset += len(chunk)
-                hasher.update(emitted)
-                sizes.append(len(emitted))
-                yield emitted
 
         if not self.reader.checkpoint.output_sizes[rank]:
             return None

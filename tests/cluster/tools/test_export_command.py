@@ -126,3 +126,17 @@ def test_overwrite_deletes_an_earlier_weights_export(finished_run_dir, tmp_path)
     (tmp_path / names[1]).write_bytes(encode_safetensors({"weight": np.ones(1)}, metadata))
     run_command("export", tmp_path, "--dir", finished_run_dir, "--overwrite")
     assert assert_expected_export(tmp_path) == STEP_COUNT
+
+
+def test_ranks_with_large_output_are_copied_one_at_a_time(tmp_path, cluster, monkeypatch):
+    (path := tmp_path / "job.py").write_text(
+        "def train(worker):\n"
+        "    for _ in worker.steps({}, range(1)):\n"
+        "        worker.emit(bytes(1 << 20))\n"
+    )
+    cluster.run(f"{path}:train", workers=2)
+    with closing(Job.open_directory(cluster.run_dir)) as job:
+        reader = CheckpointReader(job, None)
+    assert reader._choose_thread_count() > 1
+    monkeypatch.setattr("stepmark.export.checkpoint_reader.MAX_MEMORY_BYTES", 5 << 20)
+    assert reader._choose_thread_count() == 1

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from stepmark.agent import memory_usage, prestart_memory
+from stepmark.agent import memory_usage, prestart_memory, process_memory
 from stepmark.agent.memory_usage import MemoryUsage
 from stepmark.agent.prestart import MEMORY_ERROR, NEW_JOB_VERSIONS, EarlyStart, PrestartPolicy
 from stepmark.agent.prestart_memory import PrestartMemory
@@ -121,7 +121,7 @@ def test_small_standby_is_dropped_only_if_the_memory_is_nearly_used_up(
 
 
 def test_prestarted_memory_is_used_but_not_part_of_the_peak(monkeypatch):
-    monkeypatch.setattr(memory_usage, "_read_process_sizes", lambda _: {"RssAnon": GIGABYTE})
+    monkeypatch.setattr(process_memory, "read_process_sizes", lambda _: {"RssAnon": GIGABYTE})
     monkeypatch.setattr(memory_usage, "list_children", lambda _: [])
     plain, prestarted = (
         MemoryUsage((), may_pack=True).measure_memory(0.0, os.getppid(), 1, 0, size)
