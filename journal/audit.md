@@ -57,6 +57,9 @@ around the final checkpoint.
   element, which a careless deduplication would replace.
 - **Half of the schedules take local snapshots.** `timed_faults.py` waits for a probe, and then strikes during a commit
   on demand, a trial restore or a move. Random timing would rarely hit these.
+- **Two thirds of the schedules have one or two episodes from `overlap_faults.py`:** a notice that expires, a slow leader, a holder
+  that is slow during an awaited upload, a disk that is lost during a set-up, and a crash during a repair. Five nodes have a
+  free one for a replaced holder or fragment only with `--data-fragments 1`.
 - **The network has attributes that no `state_dict` holds,** and they change its loss. Most DDP jobs read
   an `IterableDataset` that draws each record from `random`, from which the steps draw too.
 - **The job must outlast the schedule.** Past a step limit that the recorder moves, every step also

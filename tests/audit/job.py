@@ -67,6 +67,8 @@ def train(worker, prepare=prepare_without_network):
         agent=_get_agent_name(),
         string_hash=hash("stepmark"),
     )
+    while (directory / "block-setup").exists():
+        time.sleep(0.05)
     state = computation.create_state(workload, worker.rank)
     # The generation that computed each step. It affects neither the digest nor the output.
     state["generations"] = np.zeros(workload.step_count, np.int64)

@@ -82,6 +82,7 @@ def install_agent_probes():
     from stepmark.agent.node import AgentNode
     from stepmark.agent.transfers import Transfers
     from stepmark.agent.workspaces import RESIDENT_BYTES, BufferWorkspace
+    from stepmark.parts.awaited_sender import AwaitedSender
     from stepmark.parts.gated_sender import GatedSender
 
     @observe_method(GatedSender, "_send_chunk")
@@ -111,6 +112,24 @@ def install_agent_probes():
     def log_crash(_result, machine, *_arguments):
         if (failure := machine._failure) and failure.cause == "exit":
             log_probe("crash", failure.generation)
+
+    @precede_method(AwaitedSender, "send_fragments")
+    def log_awaited_upload(*_arguments):
+        log_probe("path", name="awaited upload started")
+
+    @observe_method(AwaitedSender, "_replace_stream")
+    def log_replaced_holder(*_arguments):
+        log_probe("path", name="holder replaced during an upload")
+
+    @precede_method(Transfers, "rewrite_object")
+    def log_repair_start(_transfers, action, _transfer):
+        sources = action.rewrite.sources
+        if len(sources) == 1 and sources[0].holders:
+            log_probe("path", name="repair started")
+
+    @observe_method(Transfers, "_replace_fragments")
+    def log_replaced_fragments(*_arguments):
+        log_probe("path", name="single fragments repaired")
 
     @observe_method(Transfers, "rewrite_object")
     def log_rewrite(result, *_arguments):

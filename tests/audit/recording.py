@@ -9,6 +9,7 @@ from tests.audit import (  # noqa: F401 (they register faults)
     guards,
     launch_faults,
     operations,
+    overlap_faults,
     timed_faults,
 )
 from tests.audit.damage import DAMAGE_WEIGHTS

@@ -250,7 +250,25 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     )
     can_gate = not is_local and "--upload-mb-per-second" not in options
     scenario = _enable_gating(scenario, rng) if can_gate and rng.random() < 0.7 else scenario
-    return _add_background_work(scenario, rng)
+    return _add_overlap_episodes(_add_background_work(scenario, rng), rng)
+
+
+def _add_overlap_episodes(scenario, rng):
+    """Add the faults of overlap_faults.py. Only a code of 1+2 leaves holders for replacements."""
+    upload_cause = "kill_worker" if scenario.has_local_snapshots else "stop"
+    leader_task = rng.choice(["expire_notice", "kill_worker", "kill_agent", "drain", "pin"])
+    notice_damage = None if scenario.is_local else "expire_notice_and_wipe"
+    choices = [
+        Episode(0.05, ("expire_notice",), rng.choice([None, notice_damage])),
+        Episode(0.05, ("slow_down_leader", leader_task)),
+        Episode(0.05, ("slow_down_holder", upload_cause)),
+        Episode(0.05, ("checkpoint",), "wipe_disk_during_setup"),
+        Episode(0.05, ("checkpoint",), "interrupt_repair"),
+    ]
+    episodes = list(scenario.episodes)
+    for episode in rng.sample(choices, rng.randint(0, 2)):
+        episodes.insert(rng.randint(1, len(episodes)), episode)
+    return replace(scenario, episodes=tuple(episodes))
 
 
 def _add_background_work(scenario, rng):
