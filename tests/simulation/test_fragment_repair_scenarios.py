@@ -2,11 +2,14 @@
 
 from collections import Counter
 
-from stepmark.coordinator.checkpoint import replacement
+import pytest
+
+from stepmark.coordinator.checkpoint import replacement, rewrites
 from stepmark.protocol.control import Command
 from tests.simulation.notice_checker import count_spare_fragments, list_resume_objects
 from tests.simulation.scenario_steps import find_agent, list_holders
 from tests.simulation.test_reclaim_scenarios import reclaim_hosts, start_fleet
+from tests.simulation.transfer_model import Transfers
 
 PARITY_COUNT = 4
 OPTIONS = {"trial_restore_seconds": None, "parity_fragments": PARITY_COUNT, "data_fragments": 8}
@@ -34,6 +37,10 @@ def list_idle_holders(cluster):
 
 def get_redundancy(cluster, objects):
     return count_spare_fragments(objects, cluster.notices.list_leaving_nodes())
+
+
+def count_fragments(cluster, key):
+    return sum(fragment.key == key for host in cluster.hosts for fragment in host.disk.fragments)
 
 
 def count_changed_holders(before, after):
@@ -64,6 +71,61 @@ def test_older_checkpoint_is_repaired_once_it_has_lost_half_of_its_parity():
     cluster.run_for(REPAIR_SECONDS)
     assert count_changed_holders(older, get_part(cluster, -2)) == 2
     assert get_redundancy(cluster, [get_part(cluster, -2)]) == PARITY_COUNT
+
+
+def test_older_checkpoint_is_repaired_once_the_next_commit_is_overdue(monkeypatch):
+    monkeypatch.setattr(rewrites, "MAX_DEFERRAL_SECONDS", REPAIR_SECONDS / 2, raising=False)
+    cluster = start_job()
+    step = cluster.get_committed_step()
+    cluster.lose_host(list_idle_holders(cluster)[0])
+    cluster.run_for(REPAIR_SECONDS + 30.0)
+    assert cluster.get_committed_step() == step
+    assert get_redundancy(cluster, cluster.checker.newest.iterate_objects()) == PARITY_COUNT
+
+
+@pytest.mark.parametrize("ends_generation", [False, True])
+def test_replacement_that_crashes_its_agents_gives_way_to_a_whole_rewrite(
+    monkeypatch, ends_generation
+):
+    """Each crash follows the write of the new fragment, which no record names."""
+    cluster = start_job()
+    stored, replace_fragments = get_part(cluster, -1), Transfers._replace_fragments
+    crashed_agents = []
+
+    def replace_and_crash(transfers, rewrite):
+        result = yield from replace_fragments(transfers, rewrite)
+        if rewrite.sources[0].key == stored.key:
+            crashed_agents.append(agent := transfers._agent)
+            for node in {agent, find_agent(cluster, 0) if ends_generation else agent}:
+                cluster.loop.schedule(0.0, None, cluster.crash_node, node)
+                cluster.loop.schedule(0.5, None, cluster.start, node.host)
+            yield 1.0
+        return result
+
+    monkeypatch.setattr(Transfers, "_replace_fragments", replace_and_crash)
+    cluster.send_command(Command("pin", cluster.get_committed_step(), edit_id=1))
+    cluster.run_for(2.0)
+    cluster.lose_host(list_idle_holders(cluster)[0])
+    cluster.run_until(lambda: not count_fragments(cluster, stored.key), 2 * REPAIR_SECONDS)
+    assert len(crashed_agents) == 2
+
+
+def test_cancelled_replacements_leave_no_fragments_without_a_limit():
+    """The holder returns during each repair, which is then no longer needed."""
+    cluster = start_job()
+    host, kinds = list_idle_holders(cluster)[0], []
+    key, leader = get_part(cluster, -1).key, cluster.find_leader().machine
+
+    def list_rewrites():
+        return [t.rewrite for t in leader.leader.rewrites.tasks.values() if t.source_key == key]
+
+    for _ in range(3):
+        pairs = cluster.partition_network([host])
+        cluster.run_until(list_rewrites, REPAIR_SECONDS)
+        kinds.append("fragments" if list_rewrites()[0].replacement else "whole")
+        cluster.network.partitions.remove(pairs)
+        cluster.run_for(10.0)
+    assert kinds == ["fragments", "fragments", "whole"]
 
 
 def test_older_checkpoint_is_repaired_once_it_is_pinned():

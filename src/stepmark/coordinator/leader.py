@@ -251,10 +251,12 @@ class Leader:
             return  # The generation ends in this tick, and a new plan would delay the election.
         # No repair waits for a node that has left after a notice, or while another one has one.
         absent = frozenset() if plan.has_deadline else absent - self.drains.list_reclaimed(record)
-        self.rewrites.plan_tasks(record, self.storage, absent, self._expects_commit())
+        self.rewrites.plan_tasks(record, self.storage, absent, self._expects_commit(now))
 
-    def _expects_commit(self) -> bool:
+    def _expects_commit(self, now: float) -> bool:
         """Whether the ranks run or can start, and their last attempt has not been aborted."""
+        if self.rewrites.is_commit_overdue(now, self.record):
+            return False
         if self._outcome or self.record.outcome:
             return False
         if self.group:

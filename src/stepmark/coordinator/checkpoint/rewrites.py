@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.compaction import apply_merge
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.intervals import MAX_CHECKPOINT_SECONDS
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.repair_plan import (
     Priority,
@@ -40,6 +41,10 @@ AVOID_TIMEOUTS = 120
 """For this long after a failed task, an agent gets one only if all others have failed too."""
 WASTED_TRANSFER_LIMIT = 3
 """After this many tasks of one object have moved bytes and failed, its bytes are no progress."""
+LOST_REPLACEMENT_LIMIT = 2
+"""After this many replacements without a commit, an object is stored again as a whole."""
+MAX_DEFERRAL_SECONDS = 1.5 * MAX_CHECKPOINT_SECONDS
+"""This long after a commit, no repair is left to the next one."""
 
 
 class RewriteLimits(NamedTuple):
@@ -120,8 +125,9 @@ class Rewrites:
         )
         self._damage_counts: Counter[ObjectKey] = Counter()
         self._wasted_counts: Counter[ObjectKey] = Counter()
-        self._failed_replacements: set[ObjectKey] = set()
-        """These objects are stored again as a whole, which can use any nodes."""
+        self._lost_replacement_counts: Counter[ObjectKey] = Counter()
+        """Such a task may have crashed its agent, or left fragments that only a new key deletes."""
+        self._committed_step, self._commit_time = -1, 0.0
         self._agent_failure_times: dict[int, float] = {}
         self._successful_agents: set[int] = set()
 
@@ -137,13 +143,24 @@ class Rewrites:
     def inherit_tasks(self, now: float, previous: "Rewrites", record: ControlRecord) -> None:
         """Continue the previous generation's tasks whose fragments record still protects."""
         self._agent_failure_times = previous._agent_failure_times
-        for process_id, task in previous.list_lasting_tasks(record).items():
+        self._committed_step, self._commit_time = previous._committed_step, previous._commit_time
+        self._lost_replacement_counts = previous._lost_replacement_counts
+        lasting_tasks = previous.list_lasting_tasks(record)
+        for process_id in previous.tasks.keys() - lasting_tasks.keys():
+            previous._cancel_task(process_id)
+        for process_id, task in lasting_tasks.items():
             task.attempt, task.confirmation, task.is_ready = self._allocate_attempt(), None, False
             self._scheduler.start_task(now, process_id, task.source_key, task)
 
     def list_lasting_tasks(self, record: ControlRecord) -> dict[int, _Task]:
         keys = set(record.index.open_rewrites)
         return {key: task for key, task in self.tasks.items() if task.rewrite.key[:2] in keys}
+
+    def is_commit_overdue(self, now: float, record: ControlRecord) -> bool:
+        """Call it in each tick, because it also observes the commits."""
+        if (step := record.get_committed_step()) != self._committed_step:
+            self._committed_step, self._commit_time = step, now
+        return now - self._commit_time > MAX_DEFERRAL_SECONDS
 
     def plan_tasks(
         self,
@@ -179,7 +196,11 @@ class Rewrites:
         for counts in (self._damage_counts, self._wasted_counts):
             for key in [key for key in counts if key not in self.plan.live_keys]:
                 del counts[key]
-        self._failed_replacements &= self.plan.live_keys
+        if keys_outside_plan := self._lost_replacement_counts.keys() - self.plan.live_keys:
+            attempts = {a for c in record.checkpoints for a in c.object_summary.attempts}
+            for key in keys_outside_plan:
+                if key.kind == "output" or key[:2] not in attempts:
+                    del self._lost_replacement_counts[key]
         if not self.plan.repairs:
             self.last_error = ""
 
@@ -365,7 +386,7 @@ class Rewrites:
         )
         replacement = None
         may_replace = self.plan.may_replace_fragments and repair.priority <= Priority.OLDER
-        if may_replace and sources[0].key not in self._failed_replacements:
+        if may_replace and self._lost_replacement_counts[sources[0].key] < LOST_REPLACEMENT_LIMIT:
             replacement = plan_replacement(record, storage, sources[0])
         rate = limits.bytes_per_second if _may_be_paced(repair, storage) else None
         return Rewrite(key, sources, repair.sizes, holders, url, offset, replacement, rate)
@@ -383,7 +404,10 @@ class Rewrites:
 
     def _cancel_task(self, process_id: int) -> _Task:
         self.has_garbage = True
-        return self._scheduler.end_task(process_id)
+        task = self._scheduler.end_task(process_id)
+        if task.rewrite.replacement:
+            self._lost_replacement_counts[task.source_key] += 1
+        return task
 
     def _cancel_stalled_task(self, now: float, agents: Iterable[int]) -> None:
         """Without another agent, the task goes on: it may only be slow."""
@@ -439,7 +463,8 @@ class Rewrites:
             return
         if self._context.registry.find_agent(process_id):
             self._wasted_counts[task.source_key] += task.has_advanced
-            self._failed_replacements.add(task.source_key)
+            # The targets may be at fault, and a whole object can use any nodes.
+            self._lost_replacement_counts[task.source_key] = LOST_REPLACEMENT_LIMIT
         if task.confirmation is None:  # Otherwise the agent has done its part.
             self._agent_failure_times[process_id] = now
         self.last_error = error = self._describe_error(process_id, error)
