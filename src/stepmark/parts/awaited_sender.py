@@ -136,11 +136,11 @@ class AwaitedSender:
                 if not is_verified and self._read_offset >= self._code.share_size:
                     if self._copy.hasher.compute_digest() != digest:
                         return False
-                    is_verified, slow_stream_seconds = True, None
+                    is_verified = True
                 self._handle_events(is_idle=not self._advance_upload(is_verified))
                 if time.monotonic() >= self._check_time:
                     self._check_streams()
-                    if slow_stream_seconds and drop_slow_stream(self._active, slow_stream_seconds):
+                    if slow_stream_seconds and self._drop_slow_stream(slow_stream_seconds):
                         slow_stream_seconds = None
                 if len(active := [s for s in self._active if s.is_active]) < len(self._active):
                     failure_count = sum(s.error is not None for s in self.list_results())
@@ -313,12 +313,17 @@ class AwaitedSender:
             elif slow := self._find_stalled_holder(pending):
                 self._replace_stream(slow, spare, is_kept=slow not in early)
 
+    def _drop_slow_stream(self, seconds: float) -> bool:
+        """The stored streams are compared too, because the slow one may be the last."""
+        streams = (s for s in self.streams if s.is_active or s.blocked_seconds < seconds)
+        return drop_slow_stream(streams, seconds)
+
     def _update_delivery(self, now: float, stream: AwaitedStream) -> None:
-        """It may time out. Once the object is read, a slow delivery no longer prevents that."""
+        """A blocked stream times out unless it delivers ROUND_BYTES within each timeout."""
         if stream.connection is None:
             return
         size = max(0, stream.sent_bytes - count_unacknowledged_bytes(stream.connection))
-        if size > stream.delivered_bytes and self._read_offset < self._code.share_size:
+        if size // ROUND_BYTES > stream.delivered_bytes // ROUND_BYTES:
             stream.event_time = now
         if now - stream.sample[0] >= RATE_SECONDS:
             stream.bytes_per_second = (size - stream.sample[1]) / (now - stream.sample[0])

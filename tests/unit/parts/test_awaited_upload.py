@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import socket
 import threading
 import time
 from contextlib import closing
@@ -17,7 +18,7 @@ from stepmark.parts import awaited_sender
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.object_check import check_object
-from stepmark.parts.streams import Stream
+from stepmark.parts.streams import ROUND_BYTES, Stream
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.parts.upload import Uploader, _narrow_for_reserve
 from stepmark.protocol.agent import Holder, Placement, Seal, Snapshot
@@ -218,6 +219,41 @@ def test_silent_holder_times_out_without_a_spare(storage, release):
     intercept_write(storage.servers[2], "begin", release.wait)
     with pytest.raises(TransferError, match="storage-2: timed out"):
         upload_data(storage, holders=storage.holders[:3], failure_timeout=2.0)
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+@pytest.mark.parametrize("delivered_bytes", [ROUND_BYTES, ROUND_BYTES // 8])
+def test_blocked_stream_times_out_only_below_one_round_for_each_timeout(
+    monkeypatch, is_read, delivered_bytes
+):
+    """Its send queue holds all bytes, and the holder takes delivered_bytes in each 0.9 timeouts."""
+    code = ErasureCode(BlockView(memoryview(DATA)), 3, 2)
+    streams = [Stream(0, Holder(1, "", None))]
+    sender = awaited_sender.AwaitedSender(code, streams, [], {}, print, Transfer(JOB_ID), 1.0)
+    sender._read_offset, (stream,) = is_read * code.share_size, sender.streams
+    stream.sent_bytes, stream.is_socket_full, stream.event_time = stream.size, True, 0.0
+    with socket.socket() as connection:
+        stream.connection = connection
+        for count in range(1, 6):
+            queued_bytes = stream.size - count * delivered_bytes
+            monkeypatch.setattr(
+                awaited_sender, "count_unacknowledged_bytes", lambda _, size=queued_bytes: size
+            )
+            sender._update_delivery(0.9 * count, stream)
+    assert (stream.error is None) == (delivered_bytes == ROUND_BYTES)
+
+
+@pytest.mark.parametrize("is_slow_stream_stored", [False, True])
+def test_last_stream_is_dropped_if_it_alone_has_delayed_the_upload(is_slow_stream_stored):
+    code = ErasureCode(BlockView(memoryview(DATA)), 3, 2)
+    streams = [Stream(number, Holder(number, "", None)) for number in range(5)]
+    sender = awaited_sender.AwaitedSender(code, streams, [], {}, print, Transfer(JOB_ID), 1.0)
+    with socket.socket() as connection:
+        for stream in sender.streams:
+            stream.connection, stream.phase = connection, "stored"
+        sender.streams[0].blocked_seconds = 2.0
+        sender.streams[is_slow_stream_stored].phase = "closing"
+        assert sender._drop_slow_stream(1.0) != is_slow_stream_stored
 
 
 def test_output_is_stored_while_the_part_is_uploading(storage):
