@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from stepmark.agent.pacing import MINIMUM_BYTES_PER_SECOND, UploadPacer
-from stepmark.protocol.agent import Snapshot
+from stepmark.protocol.agent import AgentDirective, Assignment, Snapshot
 from stepmark.protocol.config import JobConfig
 
 
@@ -45,3 +45,16 @@ def test_rate_keeps_up_with_the_output_of_a_small_state():
     snapshot = replace(snapshot, cost_seconds=1.0)
     pacer.choose_rate(0.0, snapshot)
     assert pacer.choose_rate(4.0, snapshot) == pytest.approx(1.25 * 100_001_000 / 0.4)
+
+
+@pytest.mark.parametrize("had_rank", [False, True])
+def test_agent_that_takes_over_a_rank_paces_for_the_time_since_then(had_rank):
+    pacer, spare = UploadPacer(JobConfig()), AgentDirective(1, 1, spare_buffer_size=0)
+    assigned = AgentDirective(2, 1, assignment=Assignment(0, 1, {}, 10, {}, {}))
+    if had_rank:
+        pacer.observe_directive(0.0, assigned)
+        pacer.choose_rate(1.0, create_snapshot(1.0))
+    pacer.observe_directive(2.0, spare)
+    for now in (1000.0, 1009.0):
+        pacer.observe_directive(now, assigned)
+    assert pacer.choose_rate(1010.0, create_snapshot(1.0)) == pytest.approx(500e6)

@@ -169,6 +169,7 @@ class AgentNode:
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is not directive:
             return
+        self._pacer.observe_directive(time.monotonic(), directive)
         paced = (self._running[task] for task in self._running.keys() & {"upload", "rewrite"})
         self._transfers.apply_directive(directive, paced)
         self._execute_actions(actions)

@@ -5,7 +5,7 @@ upload costs less, but adds its duration to every rollback. Without a spare core
 so it is not paced. See journal/upload-pacing.md.
 """
 
-from stepmark.protocol.agent import Snapshot
+from stepmark.protocol.agent import AgentDirective, Snapshot
 from stepmark.protocol.config import JobConfig
 
 UPLOAD_FRACTION = 0.1
@@ -21,6 +21,17 @@ class UploadPacer:
         self._config = config
         self._is_automatic = has_spare_core and config.upload_bytes_per_second is None
         self._snapshot_time = float("-inf")
+        self._has_rank = False
+
+    def observe_directive(self, now: float, directive: AgentDirective) -> None:
+        """An agent that takes over a rank has not seen its last snapshot, so the interval starts.
+
+        The best interval may be far longer than the one for which the other ranks pace.
+        """
+        if directive.spare_buffer_size is not None:
+            self._has_rank = False
+        elif directive.assignment and not self._has_rank:
+            self._has_rank, self._snapshot_time = True, now
 
     def choose_rate(
         self, now: float, snapshot: Snapshot, limit: float | None = None
