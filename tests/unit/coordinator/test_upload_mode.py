@@ -205,6 +205,26 @@ def test_estimate_counts_the_expensive_half_of_the_uploads():
     assert 10 < job.modes.estimate_delay(is_gated=True) < 14
 
 
+@pytest.mark.parametrize("sample_count", [1, 2, 3])
+def test_first_estimates_count_the_delay_of_one_starved_sender(sample_count):
+    job = Job(gated_costs=(2.5, 30.0), work_share=0.0)
+    create_report = job.create_report
+
+    def create_starved_report(machine, idle_seconds):
+        report = create_report(machine, idle_seconds)
+        if machine == 0 and (log := job.log):
+            work = array("f", [seconds - idle_seconds for seconds in array("f", log.step_seconds)])
+            report.upload.snapshot.step_log = replace(log, work_seconds=work.tobytes())
+        return report
+
+    job.create_report = create_starved_report
+    job.run_commits(1)
+    job.modes.choose_gated_seconds(MAIN_MODEL)
+    for _ in range(sample_count + 1):
+        job.run_commit(is_gated=True)
+    assert job.modes.estimate_delay(is_gated=True) == pytest.approx(2.5, abs=0.01)
+
+
 def test_repeated_choices_do_not_raise_the_weight_of_one_sample():
     job = Job(gated_costs=(100.0, 30.0))
     assert job.run_commits(3) == [False, True, True]

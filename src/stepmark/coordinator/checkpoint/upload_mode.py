@@ -86,12 +86,17 @@ class UploadModes:
             self.receiver_weights = compute_receiver_weights(usable_seconds, sizes)
 
     def estimate_delay(self, is_gated: bool) -> float | None:
-        """Return the seconds that such an upload delays the job, or None before any sample."""
+        """Return the seconds that such an upload delays the job, or None before any sample.
+
+        It sets the interval, so it counts a starved sender's lead before that is proven.
+        """
         if not (self._paced.delays or self._gated.delays):
             return None
-        if is_gated:
-            return self._gated.estimate_delay(self._gated_prior_seconds)
-        return self._paced.estimate_delay(self._model.paced_delay_seconds if self._model else 0.0)
+        paced_prior = self._model.paced_delay_seconds if self._model else 0.0
+        if not is_gated:
+            return self._paced.estimate_delay(paced_prior)
+        delay = self._gated.estimate_delay(self._gated_prior_seconds)
+        return max(delay, self._gated.estimate_whole_delay(paced_prior))
 
     def choose_gated_seconds(self, loss: LossModel) -> float:
         """Return the longest duration of the next upload, or 0 if it is not gated."""

@@ -127,6 +127,13 @@ class UploadSamples:
         # An estimate below its own error would shorten the interval for no reason.
         return max(common + weight * lead, math.sqrt(common_variance + weight * lead_variance))
 
+    def estimate_whole_delay(self, limit_seconds: float) -> float:
+        """The lead counts in full. limit_seconds bounds each of the first two samples."""
+        delays = [sum(parts) for parts in self.delays]
+        if len(delays) > 2:
+            return _estimate_mean(delays)[0]
+        return statistics.fmean(min(delay, limit_seconds) for delay in delays) if delays else 0.0
+
     def estimate_costs(self, prior: UploadCosts) -> UploadCosts:
         latencies = map(statistics.median, zip(*self.latencies or [prior[1:]], strict=True))
         return UploadCosts(self.estimate_delay(prior.delay_seconds), *latencies)
