@@ -223,3 +223,14 @@ def test_commit_that_timed_out_cannot_complete_after_the_fallback():
     cluster.run_until(lambda: len(cluster.list_events("running")) == 3)
     cluster.start(*cluster.hosts)
     assert list_restart_steps(cluster) == [COMMITTED_STEP] * 2
+
+
+@pytest.mark.parametrize("option", ["checkpoint_steps", "milestone_steps"])
+def test_no_local_snapshot_directly_precedes_a_scheduled_checkpoint(option):
+    """Its attempt ends only after the next step, so the ranks would wait for the next permit."""
+    options = {"checkpoint_steps": 1000, "snapshot_seconds": 0.1, option: 7}
+    cluster = Cluster(Settings(workers=2, step_count=70, step_seconds=1.0, options=options))
+    cluster.run_to_end()
+    offsets = {event["step"] % 7 for event in cluster.list_events("snapshot")}
+    assert offsets and 6 not in offsets
+    assert {event["step"] for event in cluster.list_events("commit")} >= set(range(7, 71, 7))

@@ -184,6 +184,8 @@ class WorkerMachine:
         if (control & DUE or is_requested) and self._permit and not control & NOT_READY:
             self._observe_directive()
             local = control & (LOCAL | HOLD) == LOCAL and not is_requested
+            if local and self._is_checkpoint_scheduled(self.step + 1):
+                return  # The ranks would wait there for the next permit.
             held = bool(control & HOLD) or self.step == self._config.stop_at_step
             yield self._open_attempt(self._permit, held=held, local=local)
             if not self._config.replay_check:
@@ -218,11 +220,11 @@ class WorkerMachine:
         self.phase = WorkerPhase.FINISHED
 
     def _is_checkpoint_requested(self) -> bool:
+        return self._is_checkpoint_scheduled(self.step) or bool((self._control or 0) & REQUESTED)
+
+    def _is_checkpoint_scheduled(self, step: int) -> bool:
         interval = self._config.checkpoint_steps
-        is_scheduled = (interval and self.step % interval == 0) or self._config.is_milestone(
-            self.step
-        )
-        return bool(is_scheduled or (self._control or 0) & REQUESTED)
+        return bool(interval and step % interval == 0) or self._config.is_milestone(step)
 
     def _reset_permit_deadline(self) -> None:
         seconds = min(PERMIT_WAIT_SECONDS, self._config.failure_timeout / 2)
