@@ -1,12 +1,27 @@
 """Durable file operations."""
 
+import errno
 import fcntl
 import os
+import shutil
 import stat
 from pathlib import Path
 from typing import BinaryIO
 
 from stepmark.errors import UsageError
+
+RESERVED_BYTES = 32 << 20
+"""Free space that other files leave for the control record, without which nothing is deleted."""
+
+
+def check_free_space(directory: Path, size: int, subject: str) -> None:
+    """Raise OSError unless a file of size bytes leaves RESERVED_BYTES free."""
+    if (free := shutil.disk_usage(directory).free) < size + RESERVED_BYTES:
+        raise OSError(
+            errno.ENOSPC,
+            f"the disk of {directory} is full: {free} bytes are free, and {subject} "
+            f"needs {size} plus a reserve of {RESERVED_BYTES} for the control record",
+        )
 
 
 def sync_directory(directory: Path) -> None:

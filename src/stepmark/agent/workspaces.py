@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from stepmark.files import check_free_space
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import Workspace
 from stepmark.parts.shared_buffer import SharedBuffer
@@ -35,6 +36,7 @@ class Spool(Workspace):
 
     def allocate_buffer(self, size: int) -> memoryview:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # It may have been wiped.
+        check_free_space(self._directory, size, "a temporary file")
         with tempfile.TemporaryFile(dir=self._directory) as file:
             os.posix_fallocate(file.fileno(), 0, size)
             mapping = mmap.mmap(file.fileno(), size)

@@ -5,9 +5,11 @@ import tempfile
 import weakref
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 import xxhash
 
+from stepmark.files import check_free_space
 from stepmark.quorum.manifests.spooled import keep_in_memory
 
 SEGMENT_BYTES = 64 << 20
@@ -31,6 +33,7 @@ class DiskSpool:
     def store_content(self, content: bytes) -> Callable[[], bytes]:
         """Content that the disk does not take stays in memory."""
         try:
+            check_free_space(Path(self._directory), len(content), "a manifest")
             if self._segment is None or self._segment.size >= SEGMENT_BYTES:
                 self._segment = _Segment(self._directory)
             segment, offset = self._segment, self._segment.size

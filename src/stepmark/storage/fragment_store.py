@@ -21,15 +21,13 @@ import msgspec
 import xxhash
 
 from stepmark.errors import CorruptionError
-from stepmark.files import create_directory, sync_directory
+from stepmark.files import RESERVED_BYTES, check_free_space, create_directory, sync_directory
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.io_buffers import IO_BYTES, borrow_buffer
 
 BLOCK_BYTES = 4096
-RESERVED_BYTES = 32 << 20
-"""Free space that fragments leave for the control record, without which nothing is deleted."""
 _DAMAGED_SUFFIX = ".damaged"
 _NAME_PATTERN = re.compile(r"g(\d+)-a(\d+)-r(\d+)\.(part|share|output)\.k(\d+)-(\d+)")
 
@@ -91,7 +89,10 @@ class FragmentStore:
         self._lock = threading.Lock()
         self._free_files: list[tuple[int, Path]] = []
         self._undeleted: list[FragmentId] = []
-        self._largest_deletion_count = 0
+        self._largest_deletion_count = self._largest_write_count = 0
+        """Of the files that may be reused. Either bounds the number of _free_files."""
+        self._write_count = 0
+        """Since the last call of delete, which each commit makes."""
         self._refused_size: int | None = None
 
     def has_directories(self) -> bool:
@@ -204,6 +205,7 @@ class FragmentStore:
         """Raises OSError if a fragment stays. The next call tries it again."""
         with self._lock:
             pending, self._undeleted = [*self._undeleted, *fragments], []
+            self._write_count = 0
         freed, errors = [], dict[FragmentId, OSError]()
         for fragment in pending:
             path = get_fragment_path(self.data_dir, fragment)
@@ -243,7 +245,7 @@ class FragmentStore:
     def _add_free_files(self, files: list[tuple[int, Path]]) -> None:
         with self._lock:
             self._free_files += files
-        self.release_free_files(keep_count=self._largest_deletion_count)
+        self.release_free_files(min(self._largest_deletion_count, self._largest_write_count))
 
     def _create_incoming_path(self) -> Path:
         """A fenced process on another host may still write here, so a counter is not unique."""
@@ -253,19 +255,19 @@ class FragmentStore:
         """Return a path that only the caller uses."""
         allocated, path = 0, self._create_incoming_path()
         with self._lock:
+            self._write_count += size >= IO_BYTES
+            self._largest_write_count = max(self._largest_write_count, self._write_count)
             if self._free_files and size >= IO_BYTES:
                 allocated, path = min(self._free_files, key=lambda file: abs(file[0] - size))
                 self._free_files.remove((allocated, path))
         if size > allocated and shutil.disk_usage(self.data_dir).free < size + RESERVED_BYTES:
             path.unlink(missing_ok=True)
             self.release_free_files()
-            if (free := shutil.disk_usage(self.data_dir).free) < size + RESERVED_BYTES:
+            try:
+                check_free_space(self.data_dir, size, "a fragment")
+            except OSError:
                 self._refused_size = size
-                raise OSError(
-                    errno.ENOSPC,
-                    f"the disk of {self.data_dir} is full: {free} bytes are free, and a fragment "
-                    f"needs {size} plus a reserve of {RESERVED_BYTES} for the control record",
-                )
+                raise
         return path
 
 

@@ -10,6 +10,7 @@ import pytest
 import xxhash
 
 from stepmark.errors import CorruptionError
+from stepmark.files import RESERVED_BYTES
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import FragmentId, ObjectKey, Version
@@ -18,7 +19,6 @@ from stepmark.storage.control_files import fence_earlier_writers
 from stepmark.storage.fragment_store import (
     BLOCK_BYTES,
     IO_BYTES,
-    RESERVED_BYTES,
     FragmentStore,
     get_fragment_path,
     open_fragment,
@@ -191,6 +191,15 @@ def test_file_of_a_cancelled_write_is_reused(store):
     assert write_fragment(store, 4, IO_BYTES).stat().st_ino == inode
     assert has_expected_data(store, 4, IO_BYTES)
     assert store.list_fragments() == [create_id(4)]
+
+
+def test_large_deletion_keeps_only_the_files_that_one_checkpoint_reuses(store):
+    for attempts in ((1, 2), (3, 4), (5, 6)):
+        for attempt in attempts:
+            write_fragment(store, attempt, IO_BYTES)
+        store.delete([])
+    store.delete(store.list_fragments())
+    assert len(list((store.data_dir / "incoming").iterdir())) == 2
 
 
 def test_small_cancelled_write_does_not_displace_a_free_file(store):
