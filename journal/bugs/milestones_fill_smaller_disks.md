@@ -1,19 +1,10 @@
-Status: open
+# Milestones filled the disks, and the job never committed again
 
-# Milestones fill the disks, and the job never commits again
-
-**Found by** the limits tester, a model.
-
-**Trigger.** `--milestone-steps` without an archive (or with a failing one), and either one machine with a larger disk, or (`--shared`) the documented
-`--dir 'runs/{host}'` on one shared file system.
-
-**Symptom.** None is skipped. Four of five disks (or the shared one) fill, every upload fails with `fewer than 3 storage nodes accept fragments`, and
-the job repeats the milestone's interval without end. It stays at step 360 of 600 until an operator unpins milestones.
-
-**Cause.** `_has_capacity` in `coordinator/checkpoint/retention.py` compares the total size with the *sum* of the hosts' capacities. A node holds at
-most one fragment of an object, so a large disk's excess is unusable. On a shared file system, each host reports the same free bytes, which count N
-times.
-
-**Elsewhere.** `plan_spare_storage` uses the same capacities. One node that reports 0 disables the check.
-
-**Test.** `tests/known_bugs/limits/milestones_fill_smaller_disks.py`, an expected failure. No fix has been tried.
+- **Found by** the tester of the limits, a model.
+- **Symptom.** With one larger disk, or with all directories on one file system, no milestone was skipped.
+- **Cause.** The limit was the sum of the hosts' capacities. A large disk holds only one fragment of an object, and a shared one counted once for each host. A single node that reported 0 disabled the limit.
+- **Fix.** `coordinator/checkpoint/capacity.py` computes what the code can use. A storage node reports an id of its file system: the source of a network mount, or else the kernel and the device.
+  The shares of spares and the limit of fragment repairs use the same capacities.
+- **Test.** `test_milestones_count_only_the_disk_space_that_fragments_can_use`, and `tests/unit/coordinator/test_capacity.py`.
+- **Cost.** A storage report has one more field. A node counts only its own fragments as reusable, so milestones take about half of a shared file system, as they did under `run`.
+- **Left.** A file system of an unlisted type, or with different source names, still counts for each machine.

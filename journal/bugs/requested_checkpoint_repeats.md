@@ -1,19 +1,8 @@
-Status: open
+# After a rollback, one request caused checkpoints without a pause
 
-# After a rollback, one `stepmark checkpoint` causes checkpoints without a pause
-
-**Found by** the scale tester, a model.
-
-**Trigger.** With `--checkpoint-seconds 600`, `stepmark checkpoint` is called 40 steps after the last commit. A rank's machine is lost during that
-upload.
-
-**Symptom.** The job returns to the last checkpoint, and commits 18–21 more, one after another, until it reaches the request's step. That continues if
-the command has been killed. Each is uploaded at full speed, and retires an older one. With 480 ranks, that would be up to ten minutes of steps under
-continuous uploads.
-
-**Cause.** `coordinator/leader.py:_advance_job` makes a checkpoint due while the newest step is below `Operations.required_step`. It does not ask
-whether the ranks have reached that step again.
-
-**Elsewhere.** By reading, a failover or any other recovery that returns to before the request.
-
-**Test.** `tests/known_bugs/scale/requested_checkpoint_repeats.py`, an expected failure. No fix has been tried.
+- **Found by** the tester at scale, a model.
+- **Symptom.** A machine was lost during the upload for `stepmark checkpoint`. About 20 checkpoints followed.
+- **Cause.** A checkpoint was due whenever the newest one preceded the request's step.
+- **Fix.** It is due only once the ranks have reached that step again.
+- **Test.** `test_request_that_a_rollback_has_overtaken_causes_one_checkpoint`: 1 checkpoint instead of 14.
+- **Cost.** The repeated steps are not saved before the request's.

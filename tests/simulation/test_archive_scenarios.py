@@ -324,6 +324,20 @@ def test_milestones_without_capacity_are_reported_and_do_not_stop_the_job(limit,
     assert get_status(cluster).skipped_milestone_count == 5
 
 
+@pytest.mark.parametrize("layout", ["equal", "one large", "one unknown", "shared"])
+def test_milestones_count_only_the_disk_space_that_fragments_can_use(layout):
+    cluster = create_cluster(archive_destination=None, milestone_steps=5)
+    cluster.run_until_step(5)
+    size = cluster.checker.newest.checkpoints[-1].object_summary.stored_bytes
+    first, *_ = machines = [node.machine for node in cluster.list_nodes("storage")]
+    for machine in machines:
+        machine.capacity_bytes = 4 * size // (1 if layout == "shared" else len(machines))
+        machine.file_system_id = int(layout == "shared")
+    first.capacity_bytes *= {"one large": 1000, "one unknown": 0}.get(layout, 1)
+    cluster.run_until_step(10)
+    assert cluster.checker.newest.index.skipped_milestone_count == 1
+
+
 @pytest.mark.parametrize("kind", ["part", "output"])
 @pytest.mark.parametrize("damage", ["delete_fragments", "corrupt_fragments"])
 def test_job_with_lost_data_fails_without_waiting_for_the_archive(kind, damage):

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from stepmark.protocol.agent import Failure
+from stepmark.protocol.control import Command
 from stepmark.quorum.messages import StorageDirective, WriteRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import (
@@ -11,9 +12,11 @@ from tests.simulation.scenario_steps import (
     assert_no_commit,
     count_prepared_ranks,
     find_agent,
+    get_leader_status,
     has_full_redundancy,
     heal_network,
     start_cluster,
+    start_without_checkpoints,
     wait_until_repaired,
     write_manifest_to_one_node,
 )
@@ -240,3 +243,14 @@ def test_part_that_is_damaged_beyond_repair_stops_the_job_and_is_named():
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert "rank 1 at step 4: cannot restore" in cluster.checker.newest.outcome.refusal
     assert cluster.get_committed_step() == 4
+
+
+def test_request_that_a_rollback_has_overtaken_causes_one_checkpoint():
+    cluster = start_without_checkpoints(spares=1, step_seconds=0.1)
+    required_step = cluster.get_committed_step() + 40
+    cluster.run_until(lambda: get_leader_status(cluster).step >= required_step - 1)
+    commit_count = len(cluster.list_events("commit"))
+    cluster.destroy_host(find_agent(cluster, 1).host)
+    cluster.send_command(Command("checkpoint", required_step))
+    cluster.run_until_step(required_step)
+    assert len(cluster.list_events("commit")) == commit_count + 1

@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint import repair_scope, retention
 from stepmark.protocol.control import Command
@@ -130,6 +131,24 @@ def test_new_nodes_are_listed_once_a_majority_of_the_new_list_has_every_manifest
     assert len(cluster.checker.newest.storage_nodes) <= 5
     heal_network(cluster)
     cluster.run_until(lambda: len(cluster.checker.newest.storage_nodes) == 7)
+
+
+def test_new_node_may_exit_in_the_tick_in_which_a_staged_manifest_becomes_durable():
+    cluster = start_cluster(step_count=STEP_COUNT)
+    leader, step = cluster.find_leader(), cluster.get_committed_step()
+    proposer, registry = leader.machine.proposer, leader.machine.registry
+    drop_manifests_to(cluster, cluster.hosts)
+    cluster.run_until(lambda: proposer.pending and proposer.pending.get_committed_step() > step)
+    (host,) = cluster.add_hosts([("storage",)])
+    cluster.run_until(lambda: host.disk.state.node_id in proposer.storage_set.domains)
+    process_id = host.processes["storage"].info.process_id
+    cluster.destroy_host(host)
+    registry.remove_process(process_id)
+    for report in list(registry.storage.values()):
+        registry.storage[report.node_id] = replace(report, catalogs=(proposer.catalog.digest,))
+    proposer.handle_reports(leader.read_clock(), registry.get_acceptors())
+    assert proposer.known.version == proposer.pending.version
+    assert len(proposer.pending.storage_nodes) == 3
 
 
 def test_node_without_the_manifests_deletes_nothing():

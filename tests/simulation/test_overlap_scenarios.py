@@ -84,6 +84,21 @@ def test_requested_snapshot_waits_for_an_upload_that_outlasts_its_timeout():
     assert cluster.list_events("abort") == []
 
 
+def test_wait_at_a_milestone_for_a_rank_with_one_buffer_is_no_broken_link():
+    cluster = create_cluster(milestone_steps=80)
+    cluster.run_until(lambda: cluster.list_events("running"))
+    agent = find_agent(cluster, 2)
+    agent.transfers.upload_seconds = 8.0
+    agent.files.is_memory_short = True
+
+    def transfer_one_byte():
+        agent.machine.transferred_bytes += 1
+
+    agent.call_periodically(1.0, transfer_one_byte)
+    cluster.run_until_step(80)
+    assert cluster.list_events("failure") == []
+
+
 def test_abort_of_the_upload_keeps_the_set():
     cluster = start_cluster()
     call_after_read_back(cluster, cluster.delete_fragments)

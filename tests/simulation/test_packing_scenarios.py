@@ -55,6 +55,19 @@ def test_job_goes_down_to_half_of_its_machines_and_spreads_out_again():
     assert len(cluster.list_events("drain")) == 2
 
 
+def test_packed_rank_moves_back_to_a_machine_name_that_was_lost_twice():
+    cluster, model = start_packing_cluster(step_count=1000)
+    host = cluster.list_hosts("agent")[-1]
+    for _ in range(2):
+        cluster.cut_power(host)
+        cluster.run_until(lambda: model.extra_hosts)
+        run_further_steps(cluster)
+        cluster.launch_id += 1
+        cluster.start(host)
+        cluster.run_until(lambda: not model.extra_hosts, LONG_WAIT_SECONDS)
+        run_further_steps(cluster)
+
+
 def test_job_waits_and_names_the_memory_if_no_machine_has_enough():
     cluster, model = start_packing_cluster()
     small, large, *others = cluster.list_hosts("agent")

@@ -224,3 +224,20 @@ def test_machine_lost_near_a_failover_is_charged_once(delay_timeouts, is_leader_
         cluster.run_for(delay_timeouts * FAILURE_TIMEOUT)
     cluster.run_for(5 * FAILURE_TIMEOUT)
     assert get_status(cluster).failures_by_machine == {host.name: 1 for host in hosts}
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_step_of_the_leaders_wall_clock_is_no_active_time(returns):
+    cluster = start_cluster(step_count=1000)
+    leader = cluster.find_leader()
+    context, set_offset = leader.machine.context, leader.machine.context.clock.set_offset
+    for step_seconds in (86400.0, -86400.0)[: 1 + returns]:
+        now = leader.read_clock()
+        context.clock.set_offset = set_offset
+        context.observe_wall_clock(now, now + context.clock.unix_time_offset + step_seconds)
+        context.clock.set_offset = lambda _: None
+        cluster.run_for(2.0)
+    cluster.crash_node(leader)
+    cluster.run_for(10.0)
+    active_seconds = load_timeline(cluster.checker.newest.diagnostics.timeline).active_seconds
+    assert active_seconds == pytest.approx(cluster.loop.now, abs=3.0)

@@ -15,6 +15,7 @@ from stepmark.protocol.actions import Send
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo
 
+MIN_CLOCK_STEP_SECONDS = 2.0
 CoordinatorAction = Send | LogEvent
 
 
@@ -51,6 +52,14 @@ class CoordinatorContext:
 
     def log_event(self, name: str, **fields: object) -> None:
         self.events.add_event(self.clock.unix_time, name, fields)
+
+    def observe_wall_clock(self, now: float, unix_time: float) -> None:
+        """A step of that clock is an event, so that the timeline does not count it as time."""
+        step_seconds = unix_time - now - self.clock.unix_time_offset
+        self.clock.set_offset(unix_time - now)
+        if abs(step_seconds) >= MIN_CLOCK_STEP_SECONDS and self.events.generation:
+            self.clock.observe_time(now)
+            self.log_event("clock_step", clock_step_seconds=step_seconds)
 
     def publish_events(self) -> None:
         self.actions.extend(self.events.take_pending_events())

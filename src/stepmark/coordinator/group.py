@@ -136,7 +136,8 @@ class RankGroup:
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
         latency = self._context.measurements.costs.latency_seconds
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
-        return self.detector.diagnose_failure(now, reports, now - rollback_time)
+        is_uploading = self.checkpoints.is_uploading(self.reports)
+        return self.detector.diagnose_failure(now, reports, now - rollback_time, is_uploading)
 
     def describe_unsaved_variables(self, record: ControlRecord) -> str | None:
         """Say why no resume would be accepted. A job whose loop has ended may still finish."""

@@ -329,8 +329,7 @@ class Leader:
             )
             return LeaderDecision.START_GENERATION
         else:
-            newest = record.get_newest_checkpoint()
-            due = (newest.step if newest else 0) < self._operations.required_step
+            due = self._operations.is_checkpoint_due(record.get_committed_step(), group.step)
             due |= record.needs_resharding()  # Until then, each recovery reads the old parts.
             plan = self.rewrites.plan
             is_repair_due = self.repair_policy.needs_checkpoint and plan.weak_newest_count > 0
@@ -578,6 +577,7 @@ class Leader:
         rewrites = {process_id: task.rewrite for process_id, task in tasks.items()}
         restores, uncommitted_restores = self._list_restores(now, is_last)
         self._context.steal_times.set_frozen(bool(restores or self._drain_preloads.ranks))
+        is_blocked = bool(group and group.detector.is_blocked_by_upload)
         inputs = DirectiveInputs(
             self.record,
             self.storage,
@@ -592,7 +592,7 @@ class Leader:
             attempt.sharing.plans if attempt else {},
             group.checkpoints.get_next_permit() if group and not is_last else None,
             {} if is_last else self.archive.get_tasks(),
-            self.drains.plan.has_deadline or adoption is not None,
+            self.drains.plan.has_deadline or adoption is not None or is_blocked,
             stored_ranks=adoption.stored_ranks if adoption else frozenset(),
             uncommitted_restores=uncommitted_restores,
             bounded_machines=self.formation.packing.bounded_machines,

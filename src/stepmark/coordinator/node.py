@@ -196,7 +196,7 @@ class CoordinatorNode:
         if self._machine.needs_archive_read() and not self._is_reading_archive:
             self._is_reading_archive, loop = True, asyncio.get_running_loop()
             threading.Thread(target=self._refresh_archive, args=(loop,), daemon=True).start()
-        self._machine.context.clock.set_offset(time.time() - now)
+        self._machine.context.observe_wall_clock(now, time.time())
         self._polled_status = None
         for action in self._connections.handle_tick(now):
             if isinstance(action, LogEvent):

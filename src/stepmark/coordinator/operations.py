@@ -45,10 +45,10 @@ class Operations:
     def stop_requested(self) -> bool:
         return bool(self._list_requests("stop"))
 
-    @property
-    def required_step(self) -> int:
-        """A checkpoint is due until one at or after this step has committed."""
-        return max((command.step for command, _ in self._list_requests("checkpoint")), default=0)
+    def is_checkpoint_due(self, committed_step: int, step: int) -> bool:
+        """Whether a snapshot after the ranks' current step would fulfil an open request."""
+        requests = self._list_requests("checkpoint")
+        return any(committed_step < command.step <= step + 1 for command, _ in requests)
 
     def handle_command(self, now: float, command: Command) -> None:
         if command.client_id and command.client_id not in self.client_ids:

@@ -34,6 +34,7 @@ class Event(msgspec.Struct, frozen=True):
     moves: tuple[Move, ...] = ()
     detection_seconds: Seconds = 0.0
     setup_seconds: Seconds = 0.0
+    clock_step_seconds: Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)] = 0.0
     cause: str = ""
     error_type: str = ""
     machines: tuple[str, ...] = ()

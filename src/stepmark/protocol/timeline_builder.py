@@ -63,6 +63,7 @@ class TimelineBuilder:
 
     def add_event(self, event: Event) -> None:
         timeline, state = self.timeline, self._state
+        self._shift_unix_times(event.clock_step_seconds)
         if event.event == "generation" or event.generation != state.generation:
             self._observe_generation(event)
         state.last_unix_time = event.time
@@ -89,10 +90,19 @@ class TimelineBuilder:
         self._state.is_in_launch = False
         return self.timeline
 
+    def _shift_unix_times(self, seconds: float) -> None:
+        state = self._state
+        state.time_offset += seconds
+        state.last_unix_time += seconds
+        if state.next_launch_unix_time is not None:
+            state.next_launch_unix_time += seconds
+
     def _observe_generation(self, event: Event) -> None:
         """A new leader continues the launch if it belongs to it or was up at the last event."""
         state, start_time = self._state, event.time - event.uptime_seconds
         if event.generation != state.generation:
+            if event.cause == FAILOVER:  # Its clock may be behind that of the previous leader.
+                self._shift_unix_times(min(0.0, event.time - state.last_unix_time))
             was_up = state.generation >= 0 and start_time < state.last_unix_time
             if not (was_up or event.cause == FAILOVER or event.launch_id in state.launch_ids):
                 state.next_launch_unix_time = start_time

@@ -99,6 +99,8 @@ class StorageReport(Struct, frozen=True, tag=True, omit_defaults=True, gc=False)
     """The record that the node is syncing, or `accepted`. It is no vote: it prevents a resend."""
     has_backup: bool = False
     """The process has completed a BackUpDirectory."""
+    file_system_id: int = 0
+    """Equal for the nodes that share the free space of capacity_bytes. 0 if it is unknown."""
 
     @property
     def has_stored_process_id(self) -> bool:

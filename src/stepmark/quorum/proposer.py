@@ -484,14 +484,18 @@ class Proposer:
         """Let the next send_messages transmit `pending`."""
         assert self.pending
         record, self._staged_storage = self.pending, None
-        node_ids = self.storage_set.list_nodes(record)
-        if updates_storage_nodes and self.committed and node_ids != record.storage_nodes:
-            record = replace(record, storage_nodes=node_ids).replace_membership(
-                node_names=self.committed.membership.node_names | record.membership.node_names,
-                node_locations=self.committed.membership.node_locations
-                | record.membership.node_locations,
-            )
-            record = update_node_names(record, nodes)
+        if updates_storage_nodes and self.committed:
+            previous, current = self.committed.membership, record.membership
+            names = previous.node_names | current.node_names
+            # storage_set is of the last tick, so it may have a new node that has exited since.
+            listed = self.storage_set.list_nodes(record)
+            node_ids = tuple(node for node in listed if node in nodes or node in names)
+            if node_ids != record.storage_nodes:
+                record = replace(record, storage_nodes=node_ids).replace_membership(
+                    node_names=names,
+                    node_locations=previous.node_locations | current.node_locations,
+                )
+                record = update_node_names(record, nodes)
         base, base_version = self._encoded_record, self._encoded_version
         self.pending, self.known = record, self.catalog.create_replicated_record(record)
         self._encoded_record = encode_envelope(self.known)

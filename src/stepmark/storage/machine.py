@@ -125,7 +125,7 @@ class StorageMachine:
         self._discarded: set[FragmentId] = set()
         """Their files, if any, stay until a commit retires them."""
         self.health = DiskHealth(failure_timeout)
-        self.read_count = self.capacity_bytes = 0
+        self.read_count = self.capacity_bytes = self.file_system_id = 0
         self._info = info
         self._is_witness = is_witness
         self._failure_timeout = failure_timeout
@@ -465,6 +465,7 @@ class StorageMachine:
                 is_witness=self._is_witness,
                 shutdown_version=durable.shutdown_version,
                 capacity_bytes=self.capacity_bytes,
+                file_system_id=self.file_system_id,
                 unreadable_keys=tuple(sorted(f.key for f in self._expected & self.unreadable)),
                 refuses_fragments=self.health.is_refusing_fragments(),
                 wiped_fragments=self._wiped_fragments,

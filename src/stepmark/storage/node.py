@@ -28,6 +28,7 @@ from stepmark.relay.messages import Disconnected, Received
 from stepmark.relay.uplink import Uplink
 from stepmark.storage import control_files
 from stepmark.storage.backups import create_backup
+from stepmark.storage.file_system_id import read_file_system_id
 from stepmark.storage.fragment_server import FragmentServer
 from stepmark.storage.fragment_store import FragmentStore
 from stepmark.storage.machine import (
@@ -120,6 +121,9 @@ class StorageNode:
 
     async def _measure_capacity(self) -> None:
         while True:
+            with suppress(OSError):
+                lookup = self._collector.submit(read_file_system_id, self._store.data_dir)
+                self._machine.file_system_id = await asyncio.wrap_future(lookup)
             with suppress(OSError):
                 measurement = self._collector.submit(self._store.measure_capacity)
                 self._machine.capacity_bytes = await asyncio.wrap_future(measurement)

@@ -31,7 +31,7 @@ def create_job(spare_count, interval_seconds):
     """The last spare machine runs the leader."""
     registry = Registry(5.0)
     for node in range(RANK_COUNT + spare_count):
-        info = NodeInfo(node, 1, f"m{node}/storage", f"m{node}", f"m{node}", ("localhost", 1))
+        info = NodeInfo(node, 1, f"m{node}/storage", f"m{node}", f"m{node}", (f"m{node}", 1))
         registry.storage[node] = StorageReport(
             info, 1, node, 1, True, 1, 1, NO_VERSION, 0, False, capacity_bytes=DISK_BYTES
         )

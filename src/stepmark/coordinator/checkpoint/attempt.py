@@ -214,6 +214,10 @@ class CheckpointAttempt:
         upload = report.upload if self._is_own(report.upload) else None
         return upload is not None and upload.snapshot.held and not upload.snapshot.final
 
+    def is_uploading(self, report: AgentReport) -> bool:
+        upload = report.upload
+        return upload is not None and self._is_own(upload) and not upload.prepared
+
     def list_objects(self) -> list[StoredObject]:
         return [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
 

@@ -102,6 +102,12 @@ class Checkpoints(Committer):
     def has_snapshot(self) -> bool:
         return self.attempt is not None and self.attempt.snapshot_time is not None
 
+    def is_uploading(self, reports: list[AgentReport]) -> bool:
+        """Whether the open attempt has an upload or a commit in progress. Both have timeouts."""
+        if self.attempt is None or self.attempt.is_local:
+            return False
+        return bool(self.attempt.uploads) or any(map(self.attempt.is_uploading, reports))
+
     def get_open_attempt(
         self, record: ControlRecord, reports: list[AgentReport]
     ) -> OpenAttempt | None:

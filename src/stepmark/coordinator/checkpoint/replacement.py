@@ -8,6 +8,7 @@ from collections import Counter
 from itertools import chain
 
 from stepmark.coordinator.checkpoint.candidates import REDIRECT_CANDIDATES
+from stepmark.coordinator.checkpoint.capacity import get_node_capacities
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import count_checkpoint_bytes
 from stepmark.protocol.agent import FragmentReplacement
@@ -22,9 +23,7 @@ MAX_REPLACED_DISK_FRACTION = 0.05
 
 def has_capacity_for_replacements(record: ControlRecord, nodes: LiveNodes) -> bool:
     """If not, each repair stores a whole object, which deletes all fragments of the old key."""
-    # The storage nodes of one host may share its disk. A node that has just started reports 0.
-    reports = sorted(nodes.values(), key=lambda report: report.capacity_bytes)
-    capacity = sum({r.info.address[0]: r.capacity_bytes for r in reports}.values())
+    capacity = sum(get_node_capacities(nodes).values())
     outputs = summarize_objects(record.iterate_output_objects())
     stored_bytes = outputs.stored_bytes + count_checkpoint_bytes(record.checkpoints)
     summaries = (outputs, *(checkpoint.object_summary for checkpoint in record.checkpoints))

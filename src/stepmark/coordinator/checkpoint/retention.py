@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.checkpoint.capacity import compute_data_capacity, get_node_capacities
 from stepmark.coordinator.checkpoint.non_finite import list_unpinned_steps
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import StepmarkError
@@ -78,10 +79,11 @@ def _has_capacity(context: CoordinatorContext, record: ControlRecord, added: Che
     size = count_stored_bytes(record.iterate_output_objects()) + count_checkpoint_bytes(kept)
     # The milestone, the newest checkpoints, and an attempt in progress.
     size += (record.get_keep_count() + 2) * added.object_summary.stored_bytes
-    # The storage nodes of one host may share its disk. A node that has just started reports 0.
-    capacities = {r.info.address[0]: r.capacity_bytes for r in context.registry.storage.values()}
-    fits = not all(capacities.values()) or size <= MILESTONE_DISK_FRACTION * sum(
-        capacities.values()
-    )
+    capacities = get_node_capacities(context.registry.storage).values()
+    fits = True
+    data_count, width = max(((n, len(h)) for n, h in added.object_summary.layouts), default=(0, 0))
+    if any(capacities) and width:
+        capacity = compute_data_capacity(capacities, width, width - data_count)
+        fits = size * data_count <= MILESTONE_DISK_FRACTION * capacity * width
     fits &= sum(len(checkpoint.parts) for checkpoint in kept) < MAX_RETAINED_PARTS
     return fits and sum(checkpoint.is_milestone for checkpoint in kept) < MAX_MILESTONES

@@ -65,6 +65,10 @@ class Attribution:
         """Without it, a retry before the first checkpoint would omit a shard that has vanished."""
         return next((e.input_fingerprint for e in self._retried if e.input_fingerprint), {})
 
+    def count_launcher_failures(self) -> Counter[str]:
+        """Count, by machine, the failures of its current launcher."""
+        return count_failures(self._entries)
+
     def list_failed_steps(self) -> set[int]:
         """Return the steps at which it matters whether all ranks fail or only some."""
         entries = () if self._is_single_host else self._retried

@@ -30,6 +30,7 @@ CPU_SAMPLE_SECONDS = 1.5
 """A sample this soon after a stall's start may show only the work that preceded the stall."""
 ALL_RANKS_TIMEOUT_SECONDS = 1800.0
 BROKEN_LINK_SECONDS = 600.0
+MIN_STALL_SECONDS = 1.0
 _HOLDING = ("holding", "throttled")
 
 
@@ -110,6 +111,8 @@ class FailureDetector:
         """The ranks that others have been waiting for."""
         self.suspected_ranks: tuple[int, ...] = ()
         """Lagging ranks that have used half of their timeout."""
+        self.is_blocked_by_upload = False
+        """Some ranks wait for a commit that needs no further step, and the others for those."""
         self._config = config
         self._history = history
         self._generation = generation
@@ -118,13 +121,28 @@ class FailureDetector:
         self._failure_times: dict[int, float] = {}
         self._counters_at_failure: list[int] = []
         self._repeated_wait = 0.0
-        self._store_outage_time = self._store_error_time = -math.inf
+        self._store_outage_time = self._store_error_time = self._upload_time = -math.inf
 
     def diagnose_failure(
-        self, now: float, reports: list[AgentReport], redo_seconds: float
+        self,
+        now: float,
+        reports: list[AgentReport],
+        redo_seconds: float,
+        is_uploading: bool = False,
     ) -> FailureDiagnosis | None:
-        """reports is indexed by rank. redo_seconds is the age of the rollback point."""
+        """reports is indexed by rank. redo_seconds is the age of the rollback point.
+
+        is_uploading: an attempt commits or aborts without any further step.
+        """
         generation = self._generation
+        self.is_blocked_by_upload = (
+            is_uploading
+            and all(_is_blocked(r) and r.stalled_seconds >= MIN_STALL_SECONDS for r in reports)
+            and any(map(_is_holding, reports))
+            and any(map(_is_waiting, reports))
+        )
+        if self.is_blocked_by_upload:
+            self._upload_time = now
         if any(r.generation != generation or r.failure or r.store_error for r in reports):
             failures = {
                 rank: report.failure
@@ -219,7 +237,7 @@ class FailureDetector:
         self, now: float, reports: list[AgentReport], redo_seconds: float
     ) -> FailureDiagnosis | None:
         config, history = self._config, self._history
-        minimum_delay = min(1.0, (config.step_timeout or config.failure_timeout) / 2)
+        minimum_delay = min(MIN_STALL_SECONDS, (config.step_timeout or config.failure_timeout) / 2)
         waits = [
             report.stalled_seconds
             if report.progress.waiting_for != NOT_WAITING or report.progress.activity in _HOLDING
@@ -311,6 +329,8 @@ class FailureDetector:
     def _check_links(self, now: float, reports: list[AgentReport]) -> FailureDiagnosis | None:
         """When no rank is computing and none makes progress, a link between two has failed."""
         timeout = 2 * self._config.failure_timeout
+        if now - self._upload_time < timeout:
+            return None
         if not all(_is_blocked(r) and r.stalled_seconds >= timeout for r in reports):
             return None
         waiting = {rank: r.progress.waiting_for for rank, r in enumerate(reports) if _is_waiting(r)}

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
-from stepmark.coordinator.recovery.attribution import count_failures
+from stepmark.coordinator.recovery.attribution import Attribution, count_failures
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import DOWNLOAD_BYTES_PER_SECOND
 from stepmark.coordinator.scheduling.requirements import find_refusal
@@ -78,7 +78,9 @@ class Moves:
             return
         if group.is_running and group.extra_agent_names:
             # No rank moves by speed meanwhile, because a second rank would mark a machine as slow.
-            keys = [r.info.process_id for r in self._list_spares(now, record, group, draining)]
+            quarantines = self._create_attribution(record).list_quarantines()
+            spares = self._list_spares(now, record, group, draining)
+            keys = [r.info.process_id for r in spares if r.info.machine not in quarantines]
             self._spreading.observe_spares(now, len(group.extra_agent_names), keys)
             return
         if self.batch or not group.is_running or now - self._check_time < sample_seconds:
@@ -91,10 +93,11 @@ class Moves:
             self.speeds = evaluate_moves(speeds, measured, group.step)
         busy_machines = list_busy_machines(self._context, record)
         spares = self._list_spares(now, record, group, draining)
+        failure_counts = self._create_attribution(record).count_launcher_failures()
         targets = [
             (report.info, self._context.steal_times.estimate_slowness(report))
             for report in spares
-            if report.info.machine not in busy_machines
+            if report.info.machine not in busy_machines and failure_counts[report.info.machine] < 2
         ]
         batch, gain = plan_moves(self.speeds, measured, targets, group.step, measured.peak_work)
         self._lost_seconds = self._lost_seconds + gain * sample_seconds if batch else 0.0
@@ -146,11 +149,14 @@ class Moves:
         election_seconds = self._context.config.retry_seconds
         return commit_seconds + election_seconds + transfer_seconds + self._history.recovery_seconds
 
+    def _create_attribution(self, record: ControlRecord) -> Attribution:
+        log, agents = record.diagnostics.failure_log, self._context.registry.agents.values()
+        return Attribution(self._context.config, log, agents, record.get_committed_step())
+
     def _list_spares(
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
     ) -> list[AgentReport]:
         excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
-        failure_counts = count_failures(record.diagnostics.failure_log.entries)
         return [
             report
             for process_id, report in self._context.registry.agents.items()
@@ -160,6 +166,5 @@ class Moves:
             and report.job_id == record.job_id
             and not find_refusal(report, group.requirements)
             and not is_extra_agent(report.info.name)
-            and failure_counts[report.info.machine] < 2
             and not report.info.is_in_local_cluster
         ]

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from itertools import chain
 
 from stepmark.coordinator.checkpoint.candidates import SpareStorage
+from stepmark.coordinator.checkpoint.capacity import get_node_capacities
 from stepmark.coordinator.checkpoint.retention import count_stored_bytes
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
@@ -92,8 +93,9 @@ def plan_spare_storage(
     checkpoint_count += sum(c.pinned or c.is_milestone for c in record.checkpoints)
     retained_bytes = checkpoint_count * size + count_stored_bytes(record.iterate_output_objects())
     excluded = rank_machines.union(list_busy_machines(context, record))
+    capacities = get_node_capacities(nodes)
     shares = {
-        node: min(max_share, DISK_FRACTION * report.capacity_bytes / retained_bytes)
+        node: min(max_share, DISK_FRACTION * capacities[node] / retained_bytes)
         for node, report in nodes.items()
         if report.info.machine not in excluded
     }
