@@ -233,7 +233,9 @@ def run_launch(
         launcher, exit_timeout = _identify_launcher(plan), 0.0
         try:
             with supervisor.call_in_polls(partial(poller.follow_coordinators, supervisor)):
-                status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
+                status = _wait_for_end(
+                    plan, supervisor, poller, observer, is_terminating, keep_serving
+                )
             has_sent_notice, poller.commands = bool(poller.commands), ()
             logs.remove_limit()
             if plan.job.target:
@@ -282,6 +284,7 @@ def _wait_for_end(
     poller: _StatusPoller,
     observer: Observer,
     is_terminating: threading.Event,
+    keep_serving: bool,
 ) -> JobStatus:
     is_created = has_joined = False
     unwritten_job_id = 0
@@ -348,6 +351,9 @@ def _wait_for_end(
             status = replace(status, state="waiting", message=message)
         if status.state in FINAL_STATES:
             final = get_command_result(plan, status, has_joined)
+            if keep_serving and not (launcher.is_released(final) or final.superseded_launch_ids):
+                poller.commands = ()  # The caller repeats a notice, as one to a serving machine.
+                return final
             return launcher.add_needs(final) if notice and _stores_data(plan) else final
         extra_agents.apply_status(status)
         has_joined |= status.is_leader and not is_new_launch(plan, status)

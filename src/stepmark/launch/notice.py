@@ -146,4 +146,6 @@ def _add_message(status: JobStatus, message: str) -> JobStatus:
 
 def _add_failure(final: JobStatus) -> JobStatus:
     """A command that leaves with needed data must not exit 0."""
-    return replace(final, state="stopped") if final.state == "finished" else final
+    if final.state != "finished":
+        return final
+    return replace(final, state="stopped", message=f"the job stays finished, but {final.message}")

@@ -57,6 +57,18 @@ def test_job_stays_finished_through_other_restarts(machines, coordinator_count, 
         assert machines.wait_for_status(lambda s: s["has_quorum"])["state"] == "finished"
 
 
+def test_serving_command_that_is_signalled_before_the_election_waits_for_its_release(machines):
+    machines.start(range(3), "--create")
+    machines.wait(0)
+    machines.start([2], "--failure-timeout", 20, has_target=False)
+    log_path = machines.root / "machine-2.log"
+    wait_until(lambda: "waiting" in log_path.read_text(), machines.read_logs)
+    machines.processes[2].terminate()
+    machines.start(range(2), has_target=False)
+    machines.wait(0, [2])
+    assert "data could not be moved" not in log_path.read_text()
+
+
 def test_wiped_disks_are_rebuilt(machines, expected_output):
     def has_redundancy():
         report = machines.call("verify", "--json", check=False).stdout
