@@ -82,6 +82,7 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
         world_size=len(machines),
         checkpoints=[SimpleNamespace(parts=[SimpleNamespace(size=PART_BYTES)])],
         diagnostics=SimpleNamespace(speeds=Speeds(), failure_log=SimpleNamespace(entries=())),
+        get_committed_step=lambda: 0,
         get_launch_checkpoint=lambda: None,
         needs_resharding=lambda: False,
     )
