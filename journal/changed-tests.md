@@ -877,3 +877,10 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 ## Serving machines in pairs
 
 `test_ending_serving_machines_in_pairs_keeps_five_voters` also runs nine machines, and ends pairs until two or three remain. For six and seven machines, its steps are unchanged. Only six is still an expected failure.
+
+## Small values in a step's locals, and comprehensions
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_late_local_fails_a_further_trial_which_is_repeated_after_the_remedy` | The local is `["2"]` instead of `[2]`. | A list of numbers now resumes exactly. One of text still needs the trial, and the assertions are unchanged. |
+| `test_steps_that_a_comprehension_with_a_call_collects_are_refused`, an expected failure | Replaced by `test_comprehension_whose_result_is_used_is_recognized` and a run on real processes | The refusal has its own message and remedy, so it is not the result of `stop_tracing`. |

@@ -1,4 +1,4 @@
-Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, a comprehension that calls a function, and a pool that iterates in another thread, are not detected.
+Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
 
 # `list(worker.steps(state, range(n)))` finished the job with the initial state
 
@@ -23,3 +23,10 @@ A list, set or dict comprehension whose body calls nothing cannot have applied i
 rejected: `[train(batch) for batch in steps]` is exact.
 
 **Test.** `test_steps_that_a_comprehension_collects_are_refused`.
+
+**Comprehensions with a call.** `losses = [train(batch) for batch in steps]` is not exact either: after a resume the list lacks the earlier steps, and no
+variable shows it. A new job is refused at its first step if the bytecode uses the result, unless it lists `<comprehension>`. That also covers
+`[str(step) for step in steps]`. A comprehension whose result is discarded still runs.
+
+**Tests.** `test_comprehension_whose_result_is_used_is_recognized`, whose cases also ran on Python 3.12, 3.13 and 3.14, and
+`test_comprehension_that_keeps_its_results_must_be_listed`, which applies the remedy.

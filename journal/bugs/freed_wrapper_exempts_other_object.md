@@ -20,5 +20,10 @@ unchanged. The job has then listed that type in `process_local`, or it is a prog
 
 **The same fault between phases.** A listed variable counted as not rebound if its id was unchanged, so a new value at the old address was
 not compared. A scalar is now held, and most other objects by a weak reference. A list, dict or tuple allows none, and one on an ndarray prevents
-`resize`. Holding those would keep a cache or a buffer that the job frees between phases, so they count by id and type.
-`test_listed_variable_that_is_rebound_at_the_same_address_is_compared` simulates the reuse, and its list is the expected failure.
+`resize`. Holding those would keep a cache or a buffer that the job frees between phases. So plain data of up to 4 MiB is held, and any other such value is
+unchanged only if its id, type and digest are. `test_listed_variable_that_is_rebound_at_the_same_address_is_compared` simulates the reuse.
+
+**Rejected.** Digests alone refuse a job that appends to a listed log between phases. A thread that drops a strong reference once it is the last one would
+run finalizers at random times, and still prevent `resize`.
+
+**Cost.** Each larger listed value is hashed twice between two phases. If that code writes to one, and the next phase does not list it, a resume compares it.

@@ -15,4 +15,7 @@
   generation while a usable spare is left. To compare them between machines would refuse clusters whose `certifi` differs.
   The test is `test_machine_whose_libraries_differ_from_the_checkpoint_gives_its_rank_to_a_spare`.
 - **Cost.** A cluster without enough machines of one version no longer starts.
-- **Limit.** A library that only a late import of a job's file names is still found in the recovery, which then moves the rank.
+- **Late imports.** The fingerprint follows the `import` statements through the job's files that are not loaded yet, without running them. Only machines are
+  compared by these libraries, so no resume needs another option. Searching whole packages was rejected: a stray file would exclude its machine.
+  The test is `test_late_imports_are_followed_through_packages`.
+- **Limit.** A library that only a file loaded by a computed name imports is still found in the recovery, which then moves the rank.

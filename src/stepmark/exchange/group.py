@@ -229,7 +229,7 @@ def _check_index(name: str, value: object, limit: int) -> None:
 
 
 def _concatenate_payloads(left: bytes | memoryview, right: bytes | memoryview) -> memoryview:
-    check_payload_size(len(left) + len(right))
+    check_payload_size(len(left) + len(right), has_headers=True)
     return memoryview(b"".join((left, right)))
 
 

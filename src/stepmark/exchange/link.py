@@ -15,7 +15,7 @@ import xxhash
 from stepmark.errors import UsageError
 from stepmark.exchange.connector import AbortSignal
 from stepmark.exchange.errors import ExchangeError
-from stepmark.exchange.values import MAX_PAYLOAD_BYTES
+from stepmark.exchange.values import get_encoded_limit
 from stepmark.exchange.waiting import Waiter
 from stepmark.transport.framing import HEADER, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import ProtocolError
@@ -150,9 +150,9 @@ class Link:
         header = decode_body(bytes(body), checksum, _HEADER_DECODER)
         if header.call != call:
             raise create_mismatch_error(self._rank, call, self._peer_rank, header.call)
-        if not 0 <= header.payload_bytes <= MAX_PAYLOAD_BYTES:
+        if not 0 <= header.payload_bytes <= (limit := get_encoded_limit()):
             raise ProtocolError(
-                f"payload of {header.payload_bytes} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
+                f"payload of {header.payload_bytes} bytes exceeds the limit of {limit}"
             )
         payload = allocate(header.payload_bytes)
         if len(payload) != header.payload_bytes:

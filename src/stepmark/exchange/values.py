@@ -36,8 +36,13 @@ class Hasher(Protocol):
     def update(self, data: Any, /) -> None: ...
 
 
-def check_payload_size(size: int) -> None:
-    if size > MAX_PAYLOAD_BYTES:
+def get_encoded_limit() -> int:
+    """The headers of the values do not count against MAX_PAYLOAD_BYTES, up to 1/32 of it."""
+    return MAX_PAYLOAD_BYTES + MAX_PAYLOAD_BYTES // 32
+
+
+def check_payload_size(size: int, has_headers: bool = False) -> None:
+    if size > (get_encoded_limit() if has_headers else MAX_PAYLOAD_BYTES):
         raise UsageError(
             f"exchange payload of {size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes"
         )
@@ -58,7 +63,7 @@ def update_digest(hasher: Hasher, value: object) -> None:
 
 def encode_value(value: object) -> bytes:
     chunks = list(_iterate_chunks(value))
-    check_payload_size(sum(map(len, chunks)))
+    check_payload_size(sum(map(len, chunks)), has_headers=True)
     return b"".join(chunks)
 
 

@@ -60,6 +60,7 @@ from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.code_names import import_submodules
 from stepmark.state.variables.constant_links import ConstantLinks, find_linked_objects
 from stepmark.state.variables.declarations import (
+    COMPREHENSION_NAME,
     CONTAINERS_SUFFIX,
     HOOKS_SUFFIX,
     LOOPS_NAME,
@@ -71,7 +72,7 @@ from stepmark.state.variables.phase_variables import FinishedObjects, PhaseVaria
 from stepmark.state.variables.positions import check_positions, find_variable_origins
 from stepmark.state.variables.shared_memory import list_separated_names
 from stepmark.state.variables.state_objects import StateObjects
-from stepmark.state.variables.step_locals import decode_numbers, locate_loop, read_step_locals
+from stepmark.state.variables.step_locals import decode_step_locals, locate_loop, read_step_locals
 
 if TYPE_CHECKING:
     from stepmark.state.resharding.gradients import GradientGuard
@@ -85,6 +86,11 @@ RELEASED_VERSION = 3
 def _list_names(names: Iterable[str]) -> str:
     ordered = sorted(names)
     return ", ".join(ordered[:8]) + (" and more" if ordered[8:] else "")
+
+
+def _remove_digits(name: str) -> str:
+    """Numbered layers or metrics cause one trial together."""
+    return re.sub(r"\d+", "", name)
 
 
 class LoopState:
@@ -128,6 +134,7 @@ class LoopState:
         self.needs_trial = False
         self.program = program
         self._omitted_names: set[str] = set()
+        self._phase_names: set[str] = set()
         self._finished_objects = FinishedObjects()
         self._state = state
         is_job_module = functools.cache(is_job_module)
@@ -223,7 +230,7 @@ class LoopState:
         self._check.record_digests(graph)
         self._resets = AttributeResets(origins.attributes, graph)
         self._saved_callables = structure.callables
-        self._placeholders = restore.placeholders | decode_numbers(structure.step_numbers)
+        self._placeholders = restore.placeholders | decode_step_locals(structure)
         self._saved_settings = structure.library_settings
         self._omitted_names = set(structure.omitted_names)
         self._check.mapped_files.writes = structure.mapped_writes
@@ -279,6 +286,16 @@ class LoopState:
             return True
         return False
 
+    def check_comprehension(self) -> None:
+        """Call it if a comprehension keeps a result of each step."""
+        if self._job.rules_version >= 5 and not self.declarations.covers_name(COMPREHENSION_NAME):
+            raise UsageError(
+                "a comprehension collects a result of each step, and would lack the earlier ones "
+                "after a resume. Iterate in a `for` statement and append to a list in `state`. If "
+                "it applies each batch and no result depends on its items, list it: "
+                + format_declaration([COMPREHENSION_NAME], self.declarations.names)
+            )
+
     def check_first_step(self) -> None:
         """Call it after a step. The first may install the snapshot's hooks and functions again."""
         if guard := self._gradient_guard:
@@ -290,8 +307,11 @@ class LoopState:
             check_callables(saved_callables, owners, self._is_release_accepted)
 
     @suspend_garbage_collection()
-    def capture_snapshot(self, cursor: object) -> Capture:
-        """Called between two steps, and once inside Worker.steps for a new job."""
+    def capture_snapshot(self, cursor: object, metric_names: Iterable[str] = ()) -> Capture:
+        """Called between two steps, and once inside Worker.steps for a new job.
+
+        A new one of `metric_names` shows that other code has run, such as the first evaluation.
+        """
         graph, structure = describe_state(self._state, cursor, self._origins)
         structure.origins = self._origins.label_nodes(graph)
         self.named_code = self.code_finder.list_names(structure)
@@ -311,7 +331,7 @@ class LoopState:
         self._check.changed_names.update(self._list_loader_names(graph))
         new_locals = self._block_users.read_new_locals()
         step_locals = read_step_locals(self._check.scopes, new_locals, self.declarations)
-        structure.step_numbers = step_locals.numbers
+        structure.step_numbers, structure.step_values = step_locals.numbers, step_locals.values
         if self._job.rules_version >= 5:
             structure.loop_location = locate_loop(self._check.scopes) if self._has_own_loop else ""
             self._check.report_names(step_locals.carried_names)
@@ -342,7 +362,11 @@ class LoopState:
             reason = describe_change(path, description, initial.get(path))
             self._print_warning(path, f"this checkpoint may not resume exactly: {reason}")
         names = self._announce_placeholders(structure)
-        names.update(structure.callables, new_locals)
+        names.update(structure.callables, new_locals, self._phase_names)
+        attribute_names = self._origins.attributes.changed_names
+        names.update(map(_remove_digits, attribute_names))
+        attribute_names.clear()
+        names.update(f"<metric>{_remove_digits(name)}" for name in metric_names)
         self.needs_trial |= not names <= self._omitted_names
         self._omitted_names |= names
         structure.omitted_names = sorted(self._omitted_names)
@@ -367,7 +391,7 @@ class LoopState:
         snapshot = np.empty(capture.size_bytes, np.uint8)
         capture.write_into(snapshot.data, thread_count)
         self._finished_objects.add_state(self._read_state().graph)
-        self._check.record_final_ids()
+        self._check.record_final_ids(self._finished_objects.graph)
         return snapshot
 
     def invalidate_step_locals(self, earlier_names: Iterable[str]) -> list[str]:
@@ -380,6 +404,7 @@ class LoopState:
     def digest_variables_since(self, previous: "LoopState") -> PhaseVariables:
         """Digest those that the code since the previous phase has set. Call it before a restore."""
         self._finished_objects = finished = previous._finished_objects
+        self._phase_names = {"<later phase>"}  # Only a resume repeats the code between the loops.
         variables = self._check.read_phase_variables(
             previous._check, finished, self._origins.target.graph
         )

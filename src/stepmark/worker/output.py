@@ -3,6 +3,9 @@
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
 from stepmark.protocol.metric_records import MetricRecord, encode_record
 
+MAX_METRIC_NAME_COUNT = 1024
+"""Bounds the trial restores that new names cause."""
+
 
 class OutputBuffer:
     """A rank's output from `offset` on. What precedes it is committed in full segments."""
@@ -14,6 +17,7 @@ class OutputBuffer:
         self.data = bytearray(tail)
         self.offset = committed_size - len(tail)
         self.committed_size = committed_size
+        self.metric_names: set[str] = set()
         self._emitted_size = 0
 
     def append_bytes(self, data: bytes) -> None:
@@ -22,6 +26,8 @@ class OutputBuffer:
 
     def append_metrics(self, record: MetricRecord) -> None:
         self.data += encode_record(record, self.get_size())
+        if len(self.metric_names) < MAX_METRIC_NAME_COUNT:
+            self.metric_names.update(record.values)
 
     def pop_emitted_size(self) -> int:
         """Return the size of the calls of append_bytes since the last call of this method."""

@@ -5,6 +5,7 @@ requests, the first batch cannot have been applied.
 """
 
 import dis
+import itertools
 import sys
 import threading
 from types import FrameType
@@ -16,6 +17,10 @@ from stepmark.worker.user_code import is_job_module
 _ITERATOR_MODULES = ("stepmark.worker.step_loop", "stepmark.state.loop_state", __name__)
 _FORWARDING_PACKAGES = sys.stdlib_module_names | {"tqdm", "rich"}
 """They pass items on, and call the job's code for anything else."""
+_BUILD_NAMES, _SKIPPED_NAMES = (
+    ("BUILD_LIST", "BUILD_SET", "BUILD_MAP"),
+    ("GET_ITER", "EXTENDED_ARG"),
+)
 
 
 class ConsumerTrace:
@@ -33,6 +38,7 @@ class ConsumerTrace:
         is_possible = is_main_thread and sys.gettrace() is None
         self._is_tracing = is_possible and not any(map(_is_in_for_statement, self._frames[:1]))
         self._is_collecting = any(map(_is_collecting_comprehension, self._frames[:1]))
+        self.is_result_kept = any(map(_is_in_kept_comprehension, self._frames[:1]))
         if not self._is_tracing:
             self._frames.clear()
             return
@@ -76,6 +82,29 @@ def _is_collecting_comprehension(frame: FrameType) -> bool:
     operations = [name for name in body if name not in ("JUMP_BACKWARD", "EXTENDED_ARG")]
     is_comprehension = operations[-1] in ("LIST_APPEND", "SET_ADD", "MAP_ADD")
     return is_comprehension and not any(name.startswith("CALL") for name in operations)
+
+
+def _is_in_kept_comprehension(frame: FrameType) -> bool:
+    """Whether the frame iterates in a list, set or dict comprehension whose result is used."""
+    if frame.f_code.co_name in ("<listcomp>", "<setcomp>", "<dictcomp>") and frame.f_back:
+        caller = frame.f_back  # Python 3.11 calls a comprehension as a function.
+        later = (i for i in dis.get_instructions(caller.f_code) if i.offset > caller.f_lasti)
+        return next(later).opname != "POP_TOP"
+    instructions = [i for i in dis.get_instructions(frame.f_code) if i.opname not in _SKIPPED_NAMES]
+    *earlier, loop = [each for each in instructions if each.offset <= frame.f_lasti]
+    names = [each.opname for each in earlier[-2:]]
+    if loop.opname != "FOR_ITER" or names not in ([name, "SWAP"] for name in _BUILD_NAMES):
+        return False
+    depth = 0  # Of the result on the stack. Instructions restore the loop's variables below it.
+    later = (each for each in instructions if each.offset > loop.argval)
+    for each in itertools.islice(later, sys.version_info >= (3, 13), None):  # It pops the iterator.
+        if each.opname == "SWAP":
+            depth = {0: each.argval - 1, each.argval - 1: 0}.get(depth, depth)
+        elif each.opname.startswith("STORE_FAST") and depth:
+            depth -= each.opname.count("STORE") - each.opname.count("LOAD")
+        else:
+            return each.opname != "POP_TOP" or depth != 0
+    return True
 
 
 def _can_apply_batch(frame: FrameType) -> bool:

@@ -186,7 +186,8 @@ class ReplayCheck:
             self._log.discard_before(committed_step)
         self._log.append(actual)
         has_open_attempt = machine.pending or machine.uploading
-        if len(self._log.steps) >= LOG_CHECKPOINT_STEPS and not has_open_attempt:
+        # After a rollback the log also has later steps, which no checkpoint would remove.
+        if step + 1 - committed_step >= LOG_CHECKPOINT_STEPS and not has_open_attempt:
             machine.is_requested = True
 
     def complete_reference(self, copier: BackgroundCopier) -> None:

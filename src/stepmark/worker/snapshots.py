@@ -121,7 +121,7 @@ class Snapshots:
         cursor |= self._phases.encode_records() | self._consent.encode_record()
         if lasting_values := session.finiteness.save_state():
             cursor[NON_FINITE_KEY] = lasting_values
-        return self._state.capture_snapshot(cursor)
+        return self._state.capture_snapshot(cursor, session.machine.output.metric_names)
 
     def take_snapshot(self, action: TakeSnapshot, get_cursor: Callable[[], object]) -> None:
         start_time = time.perf_counter()

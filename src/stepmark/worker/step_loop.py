@@ -116,6 +116,8 @@ class StepLoop(Generic[BatchT]):
         session.wait_until(lambda directive: not directive.is_provisional)
         if self._is_skipped:
             return
+        if self._is_restored and session.step and control & UNVERIFIED:
+            state.needs_trial = True  # No replay check shows whether this resume was exact.
         if self._is_restored and assignment.rank == 0:
             self._explain_resume(is_unverified=bool(control & UNVERIFIED))
         if not session.link.directive.is_resize_pending:
@@ -257,6 +259,8 @@ class StepLoop(Generic[BatchT]):
                 is_unapplied = trace is not None and trace.stop_tracing()
             if is_unapplied:
                 raise UsageError(_READ_AHEAD_ERROR)
+            if trace and trace.is_result_kept:
+                self._state.check_comprehension()
             self._check_not_collected(batch)
             self.end_step()
         self.close()

@@ -26,7 +26,7 @@ from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import LIBRARY_PREFIX
 from stepmark.state.sources import get_module_file, import_observers, resolve_uninstalled_source
 from stepmark.state.variables.clock_readings import clock_history
-from stepmark.worker.library_versions import find_version, list_imported_packages
+from stepmark.worker.library_versions import find_named_files, find_version, list_imported_packages
 
 SCRIPT_MODULE_NAME = "stepmark_job"
 """The module name of a target file. Snapshots store it in the names of the job's classes."""
@@ -249,7 +249,13 @@ def _log_libraries(loader: SourceFileLoader) -> None:
 
 
 def get_library_versions() -> dict[str, str]:
-    return dict(_library_versions)
+    """Include those of the files that the job may import later."""
+    sources = find_named_files(map(Path, _job_files.values()), _is_job_code).values()
+    packages = set[str]().union(*map(list_imported_packages, sources)).difference(LIBRARIES)
+    versions = {
+        LIBRARY_PREFIX + name: find_version(name, _is_job_code) for name in sorted(packages)
+    }
+    return {key: version for key, version in versions.items() if version} | _library_versions
 
 
 def log_dependencies(module_names: Iterable[str]) -> None:

@@ -19,7 +19,7 @@ print(json.dumps(Program(sys.argv[1], (), (), "").environment))
 JOB = "import model\n\ndef train(worker):\n    pass\n"
 RELEASED_CODE = {"ml-packages": "train@13da66ce9ecd9d80", "project": "train@624083eba560651c"}
 """What release 0.3.0 computed in the directory `scripts` of write_project's project."""
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
 CHILD_JOB = """
 import multiprocessing
 from helper import read_rate
@@ -78,7 +78,7 @@ def test_code_covers_the_installed_package_of_the_target(tmp_path):
     assert load_environment("trainer.train:train", "/usr", directory)["code"] != code
 
 
-@pytest.mark.parametrize("has_late_import", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("has_late_import", [False, True])
 def test_machine_with_another_version_of_a_library_is_named_at_the_launch(
     tmp_path, has_late_import
 ):
@@ -94,6 +94,22 @@ def test_machine_with_another_version_of_a_library_is_named_at_the_launch(
     describe = LaunchRequirements(LaunchOptions(), expected).describe_environment_differences
     assert describe(environments[0]) == ""
     assert describe(environments[1]).startswith("model is 1.1, expected 1.0 (install the same")
+
+
+def test_late_imports_are_followed_through_packages(tmp_path):
+    target, directory = write_project(tmp_path), tmp_path / "site-packages"
+    files = {
+        "scripts/train.py": "def train(worker):\n    from tools.plots import (\n draw,\n)\n",
+        "scripts/tools/plots/__init__.py": "",
+        "scripts/tools/plots/draw.py": "from .. import colors as palette, sizes",
+        "scripts/tools/sizes.py": "import os, model",
+        "scripts/tools/unused.py": "import other",
+    }
+    write_files(tmp_path, files)
+    for name in ("model", "other"):
+        write_files(directory, {f"{name}.py": "", f"{name}-1.0.dist-info/RECORD": f"{name}.py,,"})
+    keys = load_environment(target, tmp_path, directory)
+    assert [key for key in keys if key.endswith((":model", ":other"))] == ["library:model"]
 
 
 def test_code_covers_a_project_below_a_directory_named_packages(tmp_path):

@@ -130,9 +130,9 @@ def train(worker):
     for step in worker.steps(state, range(10**6)):
         time.sleep(0.02)
         if CONDITION:
-            threshold = [2]
+            threshold = ["2"]
         if step >= 150:
-            state["total"] += threshold[0]
+            state["total"] += int(threshold[0])
 """
 
 

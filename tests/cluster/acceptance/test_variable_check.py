@@ -132,3 +132,38 @@ def train(worker):
 def test_extension_verifies_the_final_checkpoint(cluster, write_job):
     cluster.run(target := write_job(LIBRARY_GLOBAL_JOB), 2, **OPTIONS)
     assert cluster.run(target, 4, allow_change="args", **OPTIONS).read_output() == b"1234"
+
+
+COMPREHENSION_JOB = """
+def train(worker):
+    steps = worker.steps({}, range(3), process_local=list(worker.args))
+    print(len([worker.emit(b"%d" % step) for step in steps]))
+"""
+
+
+def test_comprehension_that_keeps_its_results_must_be_listed(cluster, write_job):
+    cluster.run(target := write_job(COMPREHENSION_JOB), exit_code=1, **OPTIONS)
+    assert 'process_local=["<comprehension>"]' in cluster.read_log()
+    result = cluster.run(target, "<comprehension>", allow_change="args", **OPTIONS)
+    assert result.read_output() == b"012"
+
+
+LATE_GLOBAL_JOB = """
+import calendar, time
+
+def train(worker):
+    step_count = int(worker.args[0])
+    for step in worker.steps({}, range(step_count)):
+        time.sleep(0.02)
+        if step >= 149:
+            calendar.c.total = getattr(calendar.c, "total", 0) + 1
+            worker.emit(b"%d" % calendar.c.total)
+"""
+
+
+def test_extension_of_a_final_checkpoint_repeats_the_trial_restore(cluster, write_job):
+    options = OPTIONS | {"checkpoint_steps": 10, "trial_restore_seconds": 0.3}
+    cluster.run(target := write_job(LATE_GLOBAL_JOB), 150, **options)
+    assert cluster.read_events("trial")
+    cluster.run(target, 1000, allow_change="args", exit_code=1, **options)
+    assert "replay check failed" in cluster.read_log()

@@ -141,6 +141,16 @@ def test_all_gather_limits_the_total_size(monkeypatch):
         ranks.connect_all().run_all(lambda group: group.all_gather(bytes(600), 0, 0))
 
 
+def test_value_of_exactly_the_limit_can_be_broadcast(monkeypatch):
+    monkeypatch.setattr(values, "MAX_PAYLOAD_BYTES", 4096)
+    with LocalRanks(2) as ranks:
+        groups = ranks.connect_all()
+        results = groups.run_all(lambda group: group.broadcast(np.ones(512), 0, 0, 0)[0].sum())
+    assert results == [512, 512]
+    with pytest.raises(UsageError, match="4097 bytes exceeds the limit of 4096"):
+        values.encode_value(bytes(4097))
+
+
 def test_digests_distinguish_type_shape_and_content():
     distinct_values = [
         *(None, 0, False, 0.0, -0.0, "", b"", [], (), {}, [[]], ["a", "b"], ["ab", ""]),

@@ -199,12 +199,15 @@ def test_local_that_a_later_step_reads_is_kept_or_named():
     check_job(run_job)
 
 
-@pytest.mark.xfail(strict=True, raises=UnboundLocalError, reason="a known issue")
-def test_array_that_a_later_step_reads_is_kept_or_named():
+@pytest.mark.parametrize(
+    "size",
+    [2, pytest.param(10_000, marks=pytest.mark.xfail(strict=True, raises=UnboundLocalError))],
+)
+def test_array_that_a_later_step_reads_is_kept_or_named(size):
     def run_job(worker):
         for step in worker.steps(state := {}):
             if step == 1:
-                thresholds = np.ones(2)
+                thresholds = np.ones(size)
             if step == 5:
                 state["result"] = thresholds.tolist()
         return state

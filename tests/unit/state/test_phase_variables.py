@@ -1,6 +1,7 @@
 """A resume computes the same digests for the variables that the code between two phases sets."""
 
 import sys
+import weakref
 
 import numpy as np
 import pytest
@@ -118,12 +119,10 @@ class Setting:
     [
         Setting,
         float,
-        pytest.param(
-            lambda value: [value],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="freed_wrapper_exempts_other_object"
-            ),
-        ),
+        lambda value: [value],
+        lambda value: {"table": np.full(2, value)},
+        lambda value: np.full(2, value),
+        lambda value: enumerate([value]),
     ],
 )
 def test_listed_variable_that_is_rebound_at_the_same_address_is_compared(create_value, monkeypatch):
@@ -141,3 +140,28 @@ def test_listed_variable_that_is_rebound_at_the_same_address_is_compared(create_
     cls, callers = type(create_value(0)), ("create_identity_test", "<lambda>")
     monkeypatch.setattr(phase_variables, "id", get_address, raising=False)
     assert list_differing_names(train) == {"setting.value" if cls is Setting else "setting"}
+
+
+def test_listed_log_may_grow_between_phases():
+    def train(worker):
+        log = []
+        for step in run_phase(worker, {}, process_local=["log"]):
+            log.append({"step": step})
+        log.append("the first phase has ended")
+        return begin_next_phase(worker)
+
+    assert list_differing_names(train) == set()
+
+
+def test_listed_arrays_may_stay_or_be_freed_between_phases():
+    def train(worker):
+        table, cache = np.zeros(2), [np.zeros(2)]
+        for step in run_phase(worker, {}, process_local=["table", "cache"]):
+            table += step
+        reference = weakref.ref(cache[0])
+        del cache
+        assert reference() is None
+        del reference
+        return begin_next_phase(worker)
+
+    assert list_differing_names(train) == set()

@@ -111,6 +111,28 @@ def test_range_without_a_meaningful_end_has_a_step_count_and_a_duration():
     assert format_duration(0.1 * sys.maxsize) == str(timedelta(timedelta.max.days))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="collected_range")
-def test_steps_that_a_comprehension_with_a_call_collects_are_refused():
-    assert is_refused(lambda steps: [str(step) for step in steps])
+def is_result_kept(statement):
+    source = (
+        "def iterate_steps(results):\n results.append(ConsumerTrace().is_result_kept)\n yield 0"
+    )
+    namespace, results = {"__name__": "stepmark.worker.step_loop", **vars(read_ahead)}, []
+    exec(source, namespace)
+    exec(f"def consume(steps):\n {statement}", job_namespace := {"__name__": "job"})
+    job_namespace["consume"](namespace["iterate_steps"](results))
+    return results == [True]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "[str(step) for step in steps]",
+        "{str(step) for step in steps if step < 5}",
+        "{index: str(step) for index, step in enumerate(steps)}",
+        "[digit for step in steps for digit in str(step)]",
+    ],
+)
+def test_comprehension_whose_result_is_used_is_recognized(expression):
+    for form in ("results = {}", "return {}", "len({})", "for _ in {}: pass"):
+        assert is_result_kept(form.format(expression)), form
+    assert not is_result_kept(expression)
+    assert not is_result_kept("for step in steps: results = [str(step) for _ in range(2)]")

@@ -81,7 +81,7 @@ class Resize:
         self.has_gradients = any(self._gradient_kinds.values())
         structure = self._template.structure
         # The numbers belong to old rank 0, and a link may be that of a removed node.
-        structure.step_numbers, structure.constant_links = {}, {}
+        structure.step_numbers, structure.step_values, structure.constant_links = {}, {}, {}
         structure.changed_names = sorted({n for s in summaries for n in s["changed_names"]})
         for summary in summaries:
             structure.mapped_writes |= summary["mapped_writes"]

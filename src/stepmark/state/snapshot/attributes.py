@@ -38,6 +38,7 @@ class AttributeTracker:
         unchanged_seconds: By name, the CPU time that the last snapshot took to compare an
             attribute which it then omitted.
         credential_names: The undeclared attributes that a snapshot has omitted as credentials.
+        changed_names: The attributes and fields of initial objects that a step has newly changed.
         restored_names: The attributes that the restored snapshot had as changed.
     """
 
@@ -49,6 +50,7 @@ class AttributeTracker:
         self._find_path, self._is_job_module = find_path, job.is_job_module
         self.unchanged_seconds: dict[str, float] = {}
         self.credential_names: set[str] = set()
+        self.changed_names: set[str] = set()
         self.restored_names: set[str] = set()
         self.opaque_objects = {i: graph.objects[n] for i, (n,) in graph.opaque_references.items()}
         object_indexes = list_reachable(
@@ -242,6 +244,8 @@ class AttributeTracker:
                 self.credential_names.update(self._select_undeclared(origin, [name]))
                 continue
             changed[name] = value
+            if origin is not None and (baseline or name not in baselines):
+                self.changed_names.add(_get_variable_name(origin, name))
             if baseline:
                 baselines[name] = None
         return changed

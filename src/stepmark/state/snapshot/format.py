@@ -161,7 +161,7 @@ class Structure(_CommonFields):
     # By the node of an optimizer, its containers by slot: "state", "param_groups" or a group's
     # index. An optimizer is omitted if it has its initial ones, and none of them is a node.
     optimizer_layouts: dict[Index, dict[str, OptimizerContainer]] = {}
-    # The changed hooks, the placeholders and the locals that this or an earlier snapshot omits.
+    # What this or an earlier snapshot had that only a restore can test, such as a changed hook.
     omitted_names: list[str] = []
     # By variable, the length and a digest of the order of each list of names. See name_orders.py.
     name_orders: dict[str, tuple[int, int]] = {}
@@ -171,6 +171,8 @@ class Structure(_CommonFields):
     schedule_digests: dict[str, int | None] = {}
     # By the function and name of a step's local that a later step may read, its number.
     step_numbers: dict[str, Number] = {}
+    # The same for small containers and arrays, encoded as for a broadcast.
+    step_values: dict[str, bytes] = {}
     # By node, where a variable in `process_local` has had the same object since the loop began.
     constant_links: dict[Index, Link] = {}
     # The function and number of the `for` statement that was asking for a batch.

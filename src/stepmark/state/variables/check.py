@@ -1,7 +1,7 @@
 """Compares the job's variables with their digests from the start of the loop."""
 
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import filterfalse
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
@@ -20,7 +20,9 @@ from stepmark.state.variables.environment import EnvironmentCheck
 from stepmark.state.variables.exemptions import is_handle_class
 from stepmark.state.variables.mapped_files import MappedFiles
 from stepmark.state.variables.phase_variables import (
+    ComputeDigest,
     FinishedObjects,
+    IdentityTest,
     PhaseVariables,
     create_identity_test,
 )
@@ -81,7 +83,7 @@ class VariableCheck:
         self.scopes = Scopes(is_job_module, is_released)
         self._wrapper_types: dict[int, type] = {}
         self._wrapper_keys: set[tuple[object, str]] = set()
-        self._identity_tests: dict[tuple[object, str], Callable[[object], bool]] = {}
+        self._identity_tests: dict[tuple[object, str], IdentityTest] = {}
         self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
@@ -187,17 +189,22 @@ class VariableCheck:
         )
         self.changed_names.update(deleted_names)
 
-    def record_final_ids(self) -> None:
+    def record_final_ids(self, graph: Graph) -> None:
         """Call at the end of a phase. Afterwards only a rebinding of these variables counts.
 
         They are listed, or reach the loop's iterators, whose ids other objects may now get.
         """
         self._wrapper_types = {}
+        compute_digest = self._create_listed_digester(self._create_reader(graph))
         self._identity_tests = {
-            key: create_identity_test(value)
+            key: create_identity_test(value, compute_digest)
             for key, name, value in self.scopes.list_variables()
             if self._declarations.covers_name(name) or key in self._wrapper_keys
         }
+
+    def _create_listed_digester(self, reader: VariableReader) -> ComputeDigest:
+        """With `save_variables=False`, no variable is read."""
+        return (lambda _: None) if self._declarations.covers_all else reader.compute_digest
 
     def read_phase_variables(
         self, previous: "VariableCheck", finished: FinishedObjects, graph: Graph
@@ -228,7 +235,7 @@ class VariableCheck:
 
         def has_changed(key: tuple[object, str], value: object) -> bool:
             if key in self._identity_tests:
-                return not self._identity_tests[key](value)
+                return not self._identity_tests[key](value, self._create_listed_digester(reader))
             if (baseline := self._baselines.get(key)) is None:
                 return True
             return (

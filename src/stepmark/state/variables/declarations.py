@@ -13,6 +13,8 @@ LAYOUT_SUFFIX, VIEWS_SUFFIX, WRITES_SUFFIX = "<layout>", "<views>", "<writes>"
 ORDER_SUFFIX, PROCESSES_SUFFIX, PASS_SUFFIX = "<order>", "<processes>", "<partial pass>"
 LOOPS_NAME = "<current loop>"
 """The name for which of several `for` statements takes the batches."""
+COMPREHENSION_NAME = "<comprehension>"
+"""The name for the result of a comprehension that takes the batches."""
 _SUFFIX_ADVICE = {
     LOOPS_NAME: "Several loops share the batches, and the resume has entered another one than the "
     'checkpoint was in. Guard the earlier loop, as in `if state["phase"] == "warm-up"`, or list '

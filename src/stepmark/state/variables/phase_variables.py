@@ -1,5 +1,6 @@
 """The variables that the code between two phases sets. A resume must compute the same values."""
 
+import sys
 import weakref
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -11,6 +12,10 @@ from stepmark.state.digests import compute_state_digests
 from stepmark.state.snapshot.graph import Graph
 
 Digests = dict[str, int | None]
+ComputeDigest = Callable[[object], int | None]
+IdentityTest = Callable[[object, ComputeDigest], bool]
+MAX_RETAINED_BYTES = 4 << 20
+_SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes)
 
 
 class PhaseVariables(NamedTuple):
@@ -71,18 +76,35 @@ class FinishedObjects:
             return None
 
 
-def create_identity_test(value: object) -> Callable[[object], bool]:
-    """It keeps only a scalar alive, because the job may free a large object between phases.
+def create_identity_test(value: object, compute_digest: ComputeDigest) -> IdentityTest:
+    """It keeps only small plain data alive, because the job may free an object between phases.
 
-    A list, dict, tuple or ndarray is known by its id and type, which another may get afterwards.
+    A larger list, dict or tuple, an ndarray and an iterator allow no weak reference, and another
+    may get their address. So their contents must be unchanged too.
     """
     identity, cls = id(value), type(value)
-    if issubclass(cls, int | float | complex | str | np.number):
-        return lambda other: other is value
+    if issubclass(cls, int | float | complex | str | np.number) or _is_small_data(value):
+        return lambda other, _: other is value
     if _allows_weak_reference(value):
         reference = weakref.ref(value)
-        return lambda other: type(other) is cls and other is reference()
-    return lambda other: type(other) is cls and id(other) == identity
+        return lambda other, _: type(other) is cls and other is reference()
+    digest = compute_digest(value)
+    return lambda other, compute: (
+        type(other) is cls and id(other) == identity and compute(other) == digest
+    )
+
+
+def _is_small_data(value: Any) -> bool:
+    pending, size = [value], 0
+    for item in pending:
+        is_scalar = type(item) in _SCALAR_TYPES or issubclass(type(item), np.number)
+        if not (is_scalar or type(item) in (list, tuple, dict)):
+            return False
+        if (size := size + sys.getsizeof(item)) > MAX_RETAINED_BYTES:
+            return False
+        if not is_scalar:
+            pending += [*item, *item.values()] if type(item) is dict else item
+    return True
 
 
 def _allows_weak_reference(value: object) -> bool:

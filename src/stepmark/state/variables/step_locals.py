@@ -2,35 +2,39 @@
 
 One that each read takes from an earlier step is progress, and is named. For the others, bytecode
 cannot tell `if is_due: loss = ...` before `if is_due: print(loss)` from a read in a later step.
-So a snapshot keeps them if they are numbers, which are small and immutable.
+So a snapshot keeps them if they are numbers, or small numeric data without an alias.
 """
 
 import itertools
+from copy import deepcopy
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from stepmark.exchange.values import decode_value
 from stepmark.state.codec.scalars import decode_scalar, encode_scalar
-from stepmark.state.snapshot.format import Number, Scalar
+from stepmark.state.snapshot.format import Number, Scalar, Structure
 from stepmark.state.variables.control_flow import find_live_locals, find_loop_number
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import Scopes
+from stepmark.state.variables.step_values import encode_unshared_value
 
 _NUMBER_CLASSES = (int, complex, np.number, np.bool_)
 
 
 class StepLocals(NamedTuple):
-    """`numbers` is by the function's and the local's name, as in `train.total`."""
+    """`numbers` and `values` are by the function's and the local's name, as in `train.total`."""
 
     numbers: dict[str, Number]
+    values: dict[str, bytes]
     carried_names: list[str]
 
 
 def read_step_locals(
     scopes: Scopes, new_locals: dict[str, Any], declarations: Declarations
 ) -> StepLocals:
-    frames, result = scopes.name_frames(), StepLocals({}, [])
-    for full_name, value in new_locals.items():
+    frames, result = scopes.name_frames(), StepLocals({}, {}, [])
+    for full_name in new_locals:
         prefix, _, name = full_name.rpartition(".")
         if declarations.covers_name(name) or declarations.covers_name(full_name):
             continue
@@ -39,10 +43,14 @@ def read_step_locals(
             result.carried_names.append(name)
         if name not in live.possible_names:
             continue
-        if value is None or type(value) in (bool, float):
-            result.numbers[full_name] = value
-        elif issubclass(type(value), _NUMBER_CLASSES) and (scalar := encode_scalar(value, True)):
-            result.numbers[full_name] = scalar
+        cls = type(new_locals[full_name])
+        if cls in (type(None), bool, float):
+            result.numbers[full_name] = new_locals[full_name]
+        elif issubclass(cls, _NUMBER_CLASSES):
+            if scalar := encode_scalar(new_locals[full_name], True):
+                result.numbers[full_name] = scalar
+        elif encoded := encode_unshared_value(new_locals, full_name):
+            result.values[full_name] = encoded
     return result
 
 
@@ -54,5 +62,8 @@ def locate_loop(scopes: Scopes) -> str:
     return ""
 
 
-def decode_numbers(numbers: dict[str, Number]) -> dict[str, object]:
-    return {name: decode_scalar(n) if type(n) is Scalar else n for name, n in numbers.items()}
+def decode_step_locals(structure: Structure) -> dict[str, object]:
+    numbers, values = structure.step_numbers.items(), structure.step_values.items()
+    decoded = {name: decode_scalar(n) if type(n) is Scalar else n for name, n in numbers}
+    # A decoded array is a view, which the next snapshot would omit.
+    return decoded | {name: deepcopy(decode_value(memoryview(data))) for name, data in values}
