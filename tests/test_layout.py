@@ -9,7 +9,8 @@ SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
 LAYERS = [
     {"errors", "backoff", "buffer_pool", "compatibility", "encoding", "input_versions"},
     {"arguments", "retries", "files", "plain_tensors", "system_calls", "transport"},
-    {"quorum", "state", "exchange"},
+    {"quorum", "exchange"},
+    {"state"},
     {"protocol", "data"},
     {"parts", "relay"},
     {"worker", "agent", "coordinator", "storage"},
