@@ -50,6 +50,7 @@ from stepmark.state.torch.data_loaders import (
     start_loaders,
 )
 from stepmark.state.torch.gradient_flags import GradientFlags
+from stepmark.state.torch.hook_tables import HookLayout, HookTables
 from stepmark.state.torch.loader_generators import LoaderGenerators
 from stepmark.state.torch.optimizer_layouts import OptimizerLayouts
 from stepmark.state.torch.schedule_functions import check_schedules, digest_schedules
@@ -164,6 +165,7 @@ class LoopState:
         self._saved_digests: dict[str, int | None] | None = None
         self._saved_location = ""
         self._saved_callables: dict[str, str] = {}
+        self._saved_hook_layouts: dict[str, HookLayout] = {}
         self._gradient_guard: GradientGuard | None = None
         self._placeholders: dict[str, Any] = {}
         self._list_verified_objects = list_verified_objects
@@ -230,6 +232,7 @@ class LoopState:
         self._check.record_digests(graph)
         self._resets = AttributeResets(origins.attributes, graph)
         self._saved_callables = structure.callables
+        self._saved_hook_layouts = structure.hook_layouts
         self._placeholders = restore.placeholders | decode_step_locals(structure)
         self._saved_settings = structure.library_settings
         self._omitted_names = set(structure.omitted_names)
@@ -346,6 +349,9 @@ class LoopState:
         structure.started_loaders = list_started_loaders(self._loaders)
         owners = self._origins.list_owners(graph)
         callables = list_callables(owners)
+        structure.hook_layouts = self._hook_tables.describe_layouts(owners)
+        for path in structure.hook_layouts:
+            callables[path][1:] = self._hook_tables.list_initial_hooks(path)
         paths = list_unverified_paths(callables, self._known_callables)
         self._check.report_names(f"state/{path}{HOOKS_SUFFIX}" for path in paths)
         origins = map(self._origins.find_path, self._optimizer_layouts.list_detached_wrappers())
@@ -526,8 +532,12 @@ class LoopState:
         self.lost_names += self._check.start_loop(graph, iterator)
         reset_names = self._resets.start_loop(graph)
         self.lost_names += itertools.filterfalse(self.declarations.covers_name, reset_names)
-        self._known_callables = list_callables(self._origins.list_owners(graph))
+        self._known_callables = list_callables(owners := self._origins.list_owners(graph))
         self._initial_callables = describe_callables(self._known_callables)
+        self._hook_tables = HookTables(owners)
+        for path, layout in self._saved_hook_layouts.items():
+            if not self._hook_tables.restore_layout(path, owners.get(path), layout):
+                self.lost_names.append(f"state/{path}{HOOKS_SUFFIX}")
         if self._saved_digests is not None:
             differing_names = self._saved_check.list_differing_names(self._saved_digests)
             self.lost_names = sorted({*self.lost_names, *differing_names})

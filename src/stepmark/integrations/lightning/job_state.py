@@ -7,7 +7,9 @@ from lightning.pytorch import callbacks
 from torch import nn
 from torch.utils.data import DataLoader, Sampler
 
+from stepmark.data.rules import get_rules_version
 from stepmark.integrations.declared_fields import OtherAttributes
+from stepmark.integrations.evaluation_streams import EvaluationStreams
 from stepmark.integrations.lightning.checkpoint_files import CheckpointFiles
 from stepmark.integrations.lightning.logged_results import LoggedResults
 from stepmark.integrations.lightning.monitors import MonitorSettings
@@ -33,17 +35,13 @@ class JobState(NamedTuple):
     framework_objects: list[object]
     attributes: list[OtherAttributes | ReporterAttributes]
     """They copy the attributes of objects outside the state to a holder in it, and back."""
+    streams: EvaluationStreams
 
 
 def declare_state(worker: Worker, trainer: Any) -> JobState:
     """Call it before the first batch, once Lightning has created the optimizers and loaders."""
     displays = [c for c in trainer.callbacks if isinstance(c, _DISPLAY_CALLBACKS)]
-    saved_callbacks: dict[str, Any] = {}
-    for callback in trainer.callbacks:
-        if not isinstance(callback, _DISPLAY_CALLBACKS):
-            name = type(callback).__name__
-            is_repeated = name in saved_callbacks
-            saved_callbacks[f"{name}_{len(saved_callbacks)}" if is_repeated else name] = callback
+    saved_callbacks = _name_callbacks(trainer.callbacks)
     reporters = [trainer.profiler, *trainer.loggers, *displays]
     framework_objects = [trainer, trainer.strategy, *reporters]
     values, samplers = _read_validation_variables(trainer)
@@ -83,7 +81,21 @@ def declare_state(worker: Worker, trainer: Any) -> JobState:
         [f"state/model<attributes>/{name}" for name in _MODULE_CACHES],
         framework_objects,
         attributes,
+        EvaluationStreams(values.values()),
     )
+
+
+def _name_callbacks(all_callbacks: list[Any]) -> dict[str, Any]:
+    """A key counts only the callbacks of its class, so that a changed program may add others."""
+    named: dict[str, Any] = {}
+    class_counts = Counter[str]()
+    for callback in all_callbacks:
+        if not isinstance(callback, _DISPLAY_CALLBACKS):
+            name = type(callback).__name__
+            number = class_counts[name] if get_rules_version() >= 6 else len(named)
+            named[f"{name}_{number}" if name in named else name] = callback
+            class_counts[name] += 1
+    return named
 
 
 def _hold_attributes(values: dict[str, Any]) -> nn.Module:

@@ -21,6 +21,8 @@ from stepmark.worker.worker import Worker, open_loop
 
 _UNBOUNDED_BATCH_COUNT = 10**12
 """Bounds a job without max_epochs, which `should_stop` or max_steps ends."""
+_PENDING_NAME = "pending batches"
+"""The position and value of each microbatch that a stop inside an update has left unapplied."""
 
 
 class CurrentWindow:
@@ -60,7 +62,7 @@ class FitSteps:
         """Restore the newest checkpoint into the Trainer."""
         self._worker, self._trainer, self._window, self._metrics = worker, trainer, window, metrics
         self._in_step = False
-        self._next_position = (0, 0)
+        self._positions: deque[tuple[int, int]] = deque()
         job = declare_state(worker, trainer)
         if shared_keys := job.state.keys() & own_state.keys():
             raise UsageError(f"state has the Trainer's own keys {sorted(shared_keys)}; rename them")
@@ -74,7 +76,8 @@ class FitSteps:
             process_local=[*options.process_local, *job.process_local],
         )
         self._loop = open_loop(worker, own_state, self._source, options, job.framework_objects)
-        self._attributes = job.attributes
+        self._attributes, self._streams = job.attributes, job.streams
+        self._holder_fields = vars(job.state["trainer"])
         for attributes in self._attributes:
             attributes.apply()
 
@@ -88,8 +91,11 @@ class FitSteps:
         except EndOfInput:
             return False
         self._in_step = True
-        self._window.batches.extend(batch.records)
-        self._next_position = self._source.locate_step(batch.step)
+        epoch, first_index = self._source.locate_step(batch.step)
+        batches = [((epoch, i), value) for i, value in enumerate(batch.records, first_index)]
+        for position, value in (*self._holder_fields.pop(_PENDING_NAME, ()), *batches):
+            self._positions.append(position)
+            self._window.batches.append(value)
         self._metrics.attach_loop(self._loop)
         self._monitors.reset_changed_callbacks()
         return True
@@ -100,19 +106,20 @@ class FitSteps:
             return False
         fit_loop = self._trainer.fit_loop
         epoch, index = self._trainer.current_epoch, fit_loop.batch_idx + 1
-        if (epoch, index) != self._next_position:
+        if (epoch, index) != (position := self._positions.popleft()):
             raise UsageError(
                 f"Lightning asks for batch {index} of epoch {epoch}, but the next one is batch "
-                f"{self._next_position[1]} of epoch {self._next_position[0]}. A job cannot skip "
+                f"{position[1]} of epoch {position[0]}. A job cannot skip "
                 "the rest of an epoch, as by returning -1 from on_train_batch_start"
             )
-        self._next_position = epoch, index + 1
         return True
 
     def end_training(self) -> None:
         """Call it before `on_train_end`. A resume of the finished job continues from here."""
         if self._in_step and self._loop.step + 1 < self._source.get_step_count():
             self._worker.finish()
+        if batches := self._window.batches:
+            self._holder_fields[_PENDING_NAME] = list(zip(self._positions, batches, strict=True))
         self._end_step()
         self._loop.freeze_state(lambda: {"model": self._trainer.lightning_module})
 
@@ -124,6 +131,7 @@ class FitSteps:
     def _end_step(self) -> None:
         if self._in_step:
             self._in_step = False
+            self._streams.reset_positions()
             for attributes in self._attributes:
                 attributes.collect()
             self._loop.update_step_count()

@@ -7,6 +7,7 @@ from transformers import EarlyStoppingCallback
 
 from stepmark.errors import UsageError
 from stepmark.integrations.declared_fields import DeclaredFields, OtherAttributes
+from stepmark.integrations.evaluation_streams import EvaluationStreams
 from stepmark.state.codec.instances import get_package
 
 UNVERIFIED_KEYS = (
@@ -40,6 +41,10 @@ class SavedTrainer:
         callbacks = trainer.callback_handler.callbacks
         self._trainer, self._callbacks = trainer, list(callbacks)
         self._forget_abandoned_loaders()
+        datasets = trainer.eval_dataset
+        self._streams = EvaluationStreams(
+            datasets.values() if isinstance(datasets, dict) else [datasets]
+        )
         self._max_steps = trainer.state.max_steps
         self._accumulation_steps = trainer.args.gradient_accumulation_steps
         self.framework_objects = objects = [
@@ -94,6 +99,7 @@ class SavedTrainer:
         if trainer.args.gradient_accumulation_steps != self._accumulation_steps:
             raise UsageError("a step has changed gradient_accumulation_steps; keep it constant")
         self._forget_abandoned_loaders()
+        self._streams.reset_positions()
         self.state["trainer_control"].update(vars(trainer.control))
         for fields in (self._progress, self._totals, *self._attributes.values()):
             fields.collect()  # type: ignore[attr-defined]

@@ -6,7 +6,7 @@ instance    An object of the job's own classes, or of a few library classes, by 
 value       An immutable object of a standard class, by its constructor's arguments.
 iterator    In a variable of format version 2, an iterator over a list, tuple or range.
 global      A function of a numerical library, by name.
-constant    A dtype, or a class or function of NumPy or scikit-learn, that a step has assigned.
+constant    A dtype, a library's function, or a class of NumPy or scikit-learn, that a step assigns.
 enum        A member of an enumeration, by name, or a combination of flags, by value.
 reference   An object that existed before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
@@ -38,6 +38,7 @@ from stepmark.state.sources import is_installed_module
 INSTANCE_KINDS = {"instance", "value", "iterator", "global", "enum", "reference", "unsaved"}
 INSTANCE_KINDS |= {"constant"}
 DTYPE_PREFIX = "dtype "
+PARTIAL_NAME = "functools:partial"
 _VALUE_CLASSES: dict[str, Any] = {
     cls.__name__: cls
     for cls in (range, slice, fractions.Fraction, decimal.Decimal, pathlib.PosixPath)
@@ -115,6 +116,8 @@ def build_instance(
     """Return None if it cannot be built. `classes` has those that are not at module level."""
     cls = _resolve_class(name, classes) if kind in ("global", "enum") else None
     if kind == "value" and UnsavedValue not in map(type, items):
+        if name == PARTIAL_NAME:
+            return functools.partial(items[0], *items[1], **items[2])
         return _VALUE_CLASSES[name](*items)
     if kind == "iterator":
         iterator = iter(items[0])
@@ -187,7 +190,10 @@ def find_constant_name(value: Any) -> str | None:
             return DTYPE_PREFIX + ("O" if value == np.dtype(object) else encode_dtype(value))
     elif is_function(value) and hasattr(value, "__qualname__") and hasattr(value, "__module__"):
         name = get_class_name(value)
-        if get_package(value) in ("builtins", "numpy", "sklearn") and find_class(name) is value:
+        is_named = get_package(value) in ("builtins", "numpy", "sklearn") or (
+            type(value) is types.FunctionType and is_installed_module(str(value.__module__))
+        )
+        if is_named and find_class(name) is value:
             return name if get_package(value) != "builtins" or value in DTYPE_CLASSES else None
     return None
 

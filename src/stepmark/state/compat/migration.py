@@ -38,7 +38,9 @@ def migrate_structure(old: Structure | StructureV1, initial_objects: dict[str, A
     arguments, separator, code = structure.program.rpartition(" ")
     structure.program = digest_arguments(arguments) + separator + code
     node: Any
-    for index, node in enumerate(structure.nodes if initial_objects else ()):
+    for index, node in enumerate(
+        structure.nodes if initial_objects and not structure.outlines else ()
+    ):
         if node.kind in ("module", "optimizer") and len(node.items) > 3:
             values, deleted = (structure.nodes[item[0]] for item in node.items[2:4])
             assert isinstance(values, Composite) and isinstance(deleted, Composite)

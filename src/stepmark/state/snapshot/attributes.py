@@ -18,7 +18,7 @@ from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import SUBMODULES, join_attribute_path
 from stepmark.state.variables.clock_readings import is_clock_reading
-from stepmark.state.variables.exemptions import is_exempt_class, is_output_file
+from stepmark.state.variables.exemptions import AttributeHolder, is_exempt_class, is_output_file
 
 _MISSING = object()
 # What a value contains: a mutable container, an instance, or anything else, such as an array.
@@ -127,6 +127,12 @@ class AttributeTracker:
             The attributes that the checkpoint lacks, and that `set_extra_state` has not assigned.
         """
         origin, loaded = self._find_path(owner.root), owner.read_attributes()
+        added_names = [
+            prefix[:-1]
+            for prefix, member in owner.members.items()
+            if prefix and "_modules" in vars(member) and self._find_path(member) is None
+        ]
+        loaded = _omit_submodules(loaded, added_names)
         values = {name: v for name, v in values.items() if not self._is_declared(origin, name)}
         changed_names = {*values, *table.deleted_names, *(table.digests or ())}
         self.mark_changed(owner.root, changed_names)
@@ -252,6 +258,7 @@ class AttributeTracker:
 
     def _add_table(self, graph: Graph, owner: Owner, reader: FingerprintReader) -> None:
         origin, values = self._find_path(owner.root), owner.read_attributes()
+        values = _omit_submodules(values, graph.added_names.get(id(owner.root), ()))
         deleted_names = self.list_deleted_names(owner.root, values)
         if self._job.declarations.names:
             values = {name: v for name, v in values.items() if not self._is_declared(origin, name)}
@@ -272,13 +279,14 @@ class AttributeTracker:
             values = {n: v for n, v in values.items() if not _belongs_to_process(v)}
             changed = {name: value for name, value in changed.items() if name in values}
         # Only load_state_dict can keep attributes consistent with a file or another unsaved value.
-        is_saved = not (owner.is_object and any(map(_is_iterator, values.values())))
+        has_loader = owner.is_object and type(owner.root) is not AttributeHolder
+        is_saved = not (has_loader and any(map(_is_iterator, values.values())))
         if is_saved:
             first_index, roll_back = len(graph.nodes), graph.create_savepoint()
             graph.add_table(owner, changed).deleted_names = deleted_names
             for index in range(first_index, len(graph.nodes)):
-                if self._is_unsaved(graph, index, reader, owner.is_object):
-                    graph.nodes[index].kind, is_saved = "unsaved", not owner.is_object
+                if self._is_unsaved(graph, index, reader, has_loader):
+                    graph.nodes[index].kind, is_saved = "unsaved", not has_loader
             if not is_saved:
                 roll_back()
         if not is_saved:
@@ -309,6 +317,13 @@ class AttributeTracker:
         # An object that was saved by its contents at first has changed into an unsupported one.
         is_code = instances.is_function(value) or hasattr(type(value), "named_modules")
         return not (id(value) in self.opaque_objects or is_code)
+
+
+def _omit_submodules(values: dict[str, Any], names: Iterable[str]) -> dict[str, Any]:
+    """The node of a submodule that a step has added holds its attributes."""
+    if not (omitted := set(names)):
+        return values
+    return {name: v for name, v in values.items() if name.rpartition(".")[0] not in omitted}
 
 
 def _has_empty_state_dict(graph: Graph, owner: Owner) -> bool:

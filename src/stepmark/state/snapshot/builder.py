@@ -25,6 +25,7 @@ from stepmark.state.snapshot.format import (
 from stepmark.state.snapshot.paths import get_first_paths, index_paths
 from stepmark.state.snapshot.regions import ArrayRestorer
 from stepmark.state.snapshot.settings import Edit
+from stepmark.state.torch.hook_tables import create_handle
 
 _CLASS_NAMES = {kind: codec.target_class for kind, codec in CODECS.items()} | {
     "ndarray": "numpy:ndarray",
@@ -221,6 +222,12 @@ class Builder:
             return self.read_module(*items)
         if kind in STATE_DICT_KINDS:
             return items[0] if target is None else self._load_object(index, kind, items, target)
+        if kind == "hook handle":
+            if self._classes is None:
+                return None
+            if type(items[0]) is UnsavedValue:
+                return create_placeholder(self._paths.get(index, ""), "RemovableHandle")
+            return create_handle(*items)
         if kind == "namedtuple":
             return containers.build_namedtuple(detail, tuple(keys), items, self._classes or {})
         if kind in instances.INSTANCE_KINDS:
@@ -254,7 +261,7 @@ class Builder:
                 from stepmark.state.torch import modules
 
                 load = modules.load_module if kind == "module" else modules.load_optimizer
-                load(target, *items[:2])
+                load(target, *items)
                 if kind == "optimizer":
                     self._loaded_optimizers[index] = target, items[0]
             elif index not in self.objects:

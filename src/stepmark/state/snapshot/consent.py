@@ -41,6 +41,15 @@ class Consent:
                 f"the new key should not get the saved value, add {_format_options(refused)}"
             )
 
+    def check_removals(self, paths: Collection[str]) -> None:
+        """Refuse to discard the saved objects at `paths`, unless `state` or `state:KEY` does."""
+        if not self.keeps_saved_values and (refused := self._select_refused(paths)):
+            raise MismatchError(
+                f"the changed arguments or code lack the object of state key {format_keys(refused)}"
+                ". If it has a new key, keep the earlier one. To discard its saved state, add "
+                + _format_options(refused)
+            )
+
     def _select_refused(self, paths: Collection[str]) -> list[str]:
         return [
             path

@@ -92,6 +92,14 @@ class OptimizerContainer(msgspec.Struct, array_like=True, gc=False):
     params_index: Index | None
 
 
+class HookEntry(msgspec.Struct, array_like=True, gc=False):
+    """A hook of a module, which is or equals the one at `index` in its initial table."""
+
+    index: Index
+    # None for the initial hook itself.
+    hook_id: Index | None
+
+
 class Change(msgspec.Struct, array_like=True, gc=False):
     """In version 2, what the loop did to the frame or object at `path`, outside the state.
 
@@ -179,6 +187,8 @@ class Structure(_CommonFields):
     loop_location: str = ""
     # By the origin of a tensor whose gradient a resize has dropped, its key path in `reshard`.
     missing_gradients: dict[str, str] = {}
+    # By key path and table, the hooks of each module whose steps have removed or repeated some.
+    hook_layouts: dict[str, dict[str, list[HookEntry]]] = {}
 
 
 class StructureV1(_CommonFields):

@@ -1,6 +1,7 @@
 """Converts live objects to the node table of the snapshot format."""
 
 import enum
+import functools
 import itertools
 import sys
 from collections import defaultdict, deque
@@ -25,6 +26,7 @@ from stepmark.state.memory.ranges import (
 )
 from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Node, Value
 from stepmark.state.snapshot.owners import Owner, ValueOwner, is_library_loader
+from stepmark.state.torch.hook_tables import split_handle
 
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
 IMMUTABLE_KINDS |= {"void", "record", "torch.Size", "torch.dtype", "torch.device"}
@@ -77,6 +79,8 @@ class Graph:
         # Origins replaces these functions, to compare the instances with the initial ones.
         self.is_initial: Callable[[Any], bool] = lambda _: True
         self.list_deleted_names: Callable[[Any, Fields], list[str]] = lambda *_: []
+        self.find_equal_function: Callable[[Any], Any] = lambda value: value
+        self.get_submodule_classes: Callable[[Any], Any] = lambda _: None
         self.select_fields: Callable[[Any, Fields], Fields] | None = None
         self._mode, self._may_pack, self._is_released = mode, may_pack, is_released
         self._is_target = mode in ("target", "initial")
@@ -86,6 +90,12 @@ class Graph:
         # While attributes are added: the ids of their owners, and the packages of those classes.
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
+        self._owner_members: list[Any] = []
+        # By id of their root, the names of the submodules that are saved with all their fields.
+        self.added_names: dict[int, list[str]] = {}
+        # By id of such a submodule, its fields, and then the reference to its node.
+        self._added_fields: dict[int, Fields] = {}
+        self._added_references: dict[int, tuple[int]] = {}
         # By id of an unfinished object, the "cycle" nodes that await its index.
         self._cycles: dict[int, list[Composite]] = {}
         self._is_reducing = False
@@ -162,10 +172,7 @@ class Graph:
         return len(self.nodes)
 
     def add_table(self, owner: Owner, values: Fields) -> AttributeTable:
-        members = owner.members.values()
-        self._owner_ids = owner_ids = set(map(id, members))
-        self._owner_packages = set(map(instances.get_package, set(map(type, members)))) - {"torch"}
-        items = []
+        owner_ids, items = self._enter_owner(owner), []
         for value in values.values():
             roll_back = self.create_savepoint()
             try:
@@ -180,6 +187,13 @@ class Graph:
         self.tables.append(table := AttributeTable(index, self._append_node(node, None)))
         return table
 
+    def _enter_owner(self, owner: Owner) -> set[int]:
+        """Treat the following values as attributes of `owner`. Return the ids of its members."""
+        self._owner_members = members = list(owner.members.values())
+        self._owner_ids = set(map(id, members))
+        self._owner_packages = set(map(instances.get_package, set(map(type, members)))) - {"torch"}
+        return self._owner_ids
+
     def add_reference(self, value: Any) -> tuple[int]:
         """Add a node that stands for the new process's object with the same origin."""
         if id(value) not in self.opaque_references:
@@ -191,7 +205,7 @@ class Graph:
     def create_savepoint(self) -> Callable[[], None]:
         """Return a function that removes what is added from now on."""
         parts: list[Any] = [self.nodes, self.objects, self.owners, self.tables, self.addresses]
-        parts += [self.references, self.opaque_references, self._cycles]
+        parts += [self.references, self.opaque_references, self._cycles, self._added_references]
         lengths = list(map(len, parts))
 
         def roll_back() -> None:
@@ -308,8 +322,15 @@ class Graph:
         identity = id(value)
         if self._attributes and (detached := self._attributes.detach_activation(value)) is not None:
             return self._add_value(detached)
-        if reference := self.opaque_references.get(identity):
+        if identity in self._added_fields:
+            return self._add_submodule(value)
+        if reference := self._added_references.get(identity, self.opaque_references.get(identity)):
             return reference
+        if self._mode == "snapshot" and not self.is_initial(value):
+            if (equal := self.find_equal_function(value)) is not value:
+                return self.add_reference(equal)
+            if parts := self._describe_callable_or_handle(value):
+                return self._append_node(parts, value)
         kind, type_name = instances.classify_value(value, self._owner_packages)
         # Stored digests count a combination of flags in an attribute as a reference.
         if issubclass(type(value), enum.Flag) and self._mode == "snapshot":
@@ -326,6 +347,41 @@ class Graph:
         if kind == "instance":
             self.references[identity] = (len(self.nodes),)
         return self._append_node(node, value)
+
+    def _describe_callable_or_handle(self, value: Any) -> Composite | None:
+        if type(value) is functools.partial and self._owner_ids and not vars(value):
+            parts = [value.func, value.args, value.keywords]
+            return self._describe_container("value", (), parts, instances.PARTIAL_NAME)
+        if type(value) is containers.find_class("torch.utils.hooks:RemovableHandle"):
+            arguments = split_handle(value, self._owner_members)
+            return self._describe_parts("hook handle", arguments) if arguments else None
+        return None
+
+    def _add_submodule(self, module: Any) -> tuple[int]:
+        fields, name = self._added_fields.pop(id(module)), instances.get_class_name(type(module))
+        self.classes[name] = type(module)
+        node = self._describe_container("instance", fields, fields.values(), name)
+        self._added_references[id(module)] = reference = self._append_node(node, module)
+        return reference
+
+    def _add_changed_children(self, owner: Owner) -> list[Value]:
+        """Return the last item of a module's node, if steps have added or removed submodules."""
+        from stepmark.state.torch.submodules import find_changes, read_fields
+
+        initial = self.get_submodule_classes(owner.root)
+        if not (changes := initial and find_changes(owner.root, initial)):
+            return []
+        added, children = changes
+        fields: dict[int, Any] = {id(module): read_fields(module) for module in added.values()}
+        if None in fields.values() or any(map(self.is_initial, added.values())):
+            return []  # The restore reports the difference.
+        self.added_names[id(owner.root)] = list(added)
+        self._added_fields |= fields
+        outer = self._owner_ids, self._owner_members, self._owner_packages
+        self._enter_owner(owner)
+        item = self._add_value(children)
+        self._owner_ids, self._owner_members, self._owner_packages = outer
+        return [item]
 
     def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:
         if kind in ("instance", "enum"):
@@ -521,4 +577,5 @@ class Graph:
             self.owners.append(owner := self._attributes.TorchOwner(value))
             if node.kind == "module" and not self._is_target:
                 node.items.append(self._add_value(owner.describe_export()))
+                node.items += self._add_changed_children(owner)
         return node

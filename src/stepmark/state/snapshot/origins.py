@@ -17,6 +17,7 @@ from isal import isal_zlib
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import CUSTOM_FACTORY, find_class
+from stepmark.state.codec.function_keys import compute_function_key
 from stepmark.state.codec.instances import find_constant_name, get_class_name
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_address
@@ -96,6 +97,15 @@ class Origins:
         }
         graph = self.target.graph
         self.attributes = AttributeTracker(graph, self.find_path, job)
+        self._initial_functions = {
+            compute_function_key(value): value for value in self.attributes.opaque_objects.values()
+        }
+        self._submodule_classes: dict[str | None, Any] = {}
+        for node, value in zip(graph.nodes, graph.objects, strict=True):
+            if node.kind == "module":
+                from stepmark.state.torch.submodules import list_submodule_classes
+
+                self._submodule_classes[self.find_path(value)] = list_submodule_classes(value)
         encode = functools.lru_cache(None, typed=True)(functools.partial(encode_outline, graph))
         self.outlines = {"": encode(self.target.root)} | {
             path: encode(value, graph.attributes_start)
@@ -161,7 +171,20 @@ class Origins:
         graph = Graph(mode)
         graph.is_initial = lambda value: self.find_path(value) is not None
         graph.list_deleted_names = self.attributes.list_deleted_names
+        graph.get_submodule_classes = self._get_submodule_classes
+        graph.find_equal_function = self._find_equal_function
         return graph
+
+    def _get_submodule_classes(self, root: Any) -> Any:
+        origin = self.find_path(root)
+        return None if origin is None else self._submodule_classes.get(origin)
+
+    def _find_equal_function(self, value: Any) -> Any:
+        """Return the initial function or partial that can replace `value`, or else `value`."""
+        if type(value) not in (FunctionType, functools.partial):
+            return value
+        initial = self._initial_functions.get(key := compute_function_key(value), value)
+        return initial if compute_function_key(initial) == key else value
 
     def list_attributes(self, graph: Graph) -> Iterator[tuple[str, Value]]:
         """Yield the key path and the value of each attribute in the tables of `graph`."""
@@ -265,6 +288,7 @@ class Origins:
             for owner in graph.owners
             for prefix, member in owner.members.items()
             if type(member).__name__ != "Parameter"
+            if prefix[:-1] not in graph.added_names.get(id(owner.root), ())
         }
         for index in graph.addresses:
             node, value = graph.nodes[index], graph.objects[index]

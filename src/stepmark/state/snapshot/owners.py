@@ -5,6 +5,7 @@ from typing import Any
 
 from stepmark.state.codec import instances
 from stepmark.state.sources import is_installed_module
+from stepmark.state.variables.exemptions import AttributeHolder
 
 
 def is_library_loader(value: object) -> bool:
@@ -33,7 +34,7 @@ class Owner:
 
     def loads_attribute(self, _name: str) -> bool:
         """Whether the object's own code may restore that attribute from the `state_dict`."""
-        return True
+        return type(self.root) is not AttributeHolder
 
 
 class ValueOwner(Owner):

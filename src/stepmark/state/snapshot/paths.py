@@ -57,7 +57,7 @@ def list_children(
             yield (path + _decode_key(nodes, key)).removeprefix("/"), item
     elif isinstance(node, Composite):
         if node.kind in STATE_DICT_KINDS:
-            paths = (path, f"{path}<runtime>", f"{path}{ATTRIBUTES}")
+            paths = (path, f"{path}<runtime>", f"{path}{ATTRIBUTES}", f"{path}<added>{ATTRIBUTES}")
             yield from zip(paths, node.items, strict=False)
             return
         for key, item in zip(node.keys or range(len(node.items)), node.items, strict=False):

@@ -82,6 +82,7 @@ class StateRestore:
         find_linked_objects: Callable[[Structure], dict[int, Any]] = lambda _: {},
     ) -> None:
         self._resharded_keys = resharded_keys
+        self._discarded_indexes: set[int] = set()
         self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
         with _report_corruption():
             decoded = decode_structure(buffer)
@@ -189,6 +190,26 @@ class StateRestore:
         }
         consent.check_replacements(merge.replaced_keys)
         consent.check_renames(merge.renamed_keys)
+        removed = {i: path for i, path in merge.removed_objects.items() if i not in self._targets}
+        if removed:
+            self._discard_objects(removed.keys())
+            consent.check_removals(removed.values())
+
+    def _discard_objects(self, removed_indexes: Collection[int]) -> None:
+        """Let the objects that only their removed keys reach be built without a target."""
+        structure, edits = self.structure, self._builder.edits
+        nodes, tables = structure.nodes, structure.attributes
+        kept: set[int] = set()
+        pending = [get_node_index(structure.state)]
+        for index in pending:
+            if index not in kept:
+                kept.add(index)
+                children = list_child_indexes(nodes[index])
+                if index in edits:
+                    children = [child for child in children if child not in removed_indexes]
+                pending += children + [table.values[0] for table in tables if table.owner == index]
+        reached = list_reachable(nodes, [(index,) for index in removed_indexes], tables=tables)
+        self._discarded_indexes = reached - kept - self._targets.keys()
 
     def _read_bytes(self, value: Value) -> bytes:
         node: Any = self.structure.nodes[get_node_index(value)]
@@ -233,7 +254,7 @@ class StateRestore:
         """The attributes of objects come last, because `load_state_dict` may overwrite them."""
         structure, nodes, targets = self.structure, self.structure.nodes, dict(self._targets)
         for index, node in enumerate(nodes):
-            if index not in targets and requires_target(node):
+            if requires_target(node) and not (index in targets or index in self._discarded_indexes):
                 raise create_missing_target_error(
                     nodes, structure.state, structure.attributes, index
                 )
@@ -311,6 +332,8 @@ class StateRestore:
             if node.kind == "instance":
                 tracker.mark_changed(target, map(builder.get_object, node.keys))
         for table in self.structure.attributes:
+            if table.owner in self._discarded_indexes:
+                continue
             create_owner, values = initial.get(
                 id(root := builder.objects[table.owner]), (Owner, {})
             )

@@ -82,6 +82,7 @@ class Merge:
         replaced_keys: The path of each replaced value. Each needs the user's consent.
         renamed_keys: The path of each value that steps may have changed, and whose key the
             program lacks while it has a new one in that container. Each needs consent too.
+        removed_objects: By node, the path of each object with `state_dict` that the program lacks.
     """
 
     def __init__(self, graph: Graph, saved: Outliner, skipped_paths: Collection[str] = ()) -> None:
@@ -89,6 +90,7 @@ class Merge:
         self.replaced_paths: dict[int, str] = {}
         self.replaced_keys: list[str] = []
         self.renamed_keys: list[str] = []
+        self.removed_objects: dict[int, str] = {}
         self._schedule_paths: list[str] = []
         self._graph, self._saved, self._skipped_paths = graph, saved, skipped_paths
 
@@ -170,16 +172,21 @@ class Merge:
                 edit.added += [(live_key, item)] if may_resize else []
             elif kind != "instance":  # A snapshot omits the unchanged fields in an attribute.
                 raise _create_conflict_error(child_path, item)
+        object_positions = set()
         for key in (base.keys() - new.keys()) & saved.keys() if may_resize else ():
-            initial = convert_to_hashable(base[key][1])
-            if initial == convert_to_hashable(saved[key][1]) and not has_data(initial):
+            initial, (position, item) = convert_to_hashable(base[key][1]), saved[key]
+            name = self._saved.read_key(outlines[2], position) if kind in _NAMED_KINDS else None
+            if name is not None and type(item) is Outline and item.kind in STATE_DICT_KINDS:
+                self.removed_objects[self._saved.indexes[id(item)]] = join_path(path, name)
+                object_positions.add(position)
+            elif initial == convert_to_hashable(saved[key][1]) and not has_data(initial):
                 edit.removed.add(saved[key][0])
             elif edit.added and kind in _NAMED_KINDS:
-                name = self._saved.read_key(outlines[2], saved[key][0])
                 self.renamed_keys.append(path if name is None else join_path(path, name))
         # A new key replaces nothing, and neither does the removal of a key from `state` itself.
         if path and (edit.removed or (edit.added and kind not in _NAMED_KINDS)):
             self._add_replaced_key(path)
+        edit.removed |= object_positions
         return edit
 
     def _split_live(self, outline: Outline, live: Any) -> tuple[list[Any], list[Any]]:

@@ -11,6 +11,7 @@ import torch
 from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.torch import sharding
 from stepmark.state.torch.optimizer_containers import OptimizerContainers
+from stepmark.state.torch.submodules import attach_children
 
 
 def split_object(value: Any) -> tuple[str, list[Any]] | None:
@@ -52,7 +53,15 @@ def _split_module(module: torch.nn.Module) -> list[Any]:
     return [state_dict, runtime]
 
 
-def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any]) -> None:
+def load_module(
+    module: torch.nn.Module,
+    state_dict: Any,
+    runtime: dict[str, Any],
+    _export: Any = None,
+    children: dict[str, dict[str, Any]] | None = None,
+) -> None:
+    if children:
+        attach_children(module, children)
     submodules = dict(module.named_modules())
     if differences := submodules.keys() ^ runtime["training"].keys():
         raise ValueError(f"submodules {sorted(differences)} exist on one side only")

@@ -1,0 +1,184 @@
+"""Steps add or remove submodules, repeat hooks, and assign new functions."""
+
+import copy
+import functools
+
+import pytest
+
+from stepmark.errors import MismatchError
+from stepmark.state.codec.function_keys import compute_function_key
+from tests.unit.state.helpers import LocalWorker, check_job
+
+torch = pytest.importorskip("torch")
+nn = torch.nn
+
+
+class Scale(nn.Module):
+    def __init__(self, factor, inner=None):
+        super().__init__()
+        self.factor, self.call_count, self.inner = factor, 0, inner
+        self.register_buffer("offset", torch.randn(2))
+
+    def forward(self, inputs):
+        self.call_count += 1
+        outputs = inputs if self.inner is None else self.inner(inputs)
+        return outputs * self.factor + self.offset / self.call_count
+
+
+def add_layer(model, step):
+    model.append(nn.Linear(2, 2))
+
+
+def add_nested_modules(model, step):
+    model.append(nn.Sequential(Scale(step / 7, nn.LayerNorm(2)), nn.Dropout(0.25)))
+
+
+def add_user_of_initial_layer(model, step):
+    model.append(Scale(0.5, model[0]))
+
+
+def add_and_remove_layers(model, step):
+    if step % 3 == 1:
+        del model[-1]
+    else:
+        model.append(copy.deepcopy(model[0]))
+
+
+def remove_initial_layer(model, step):
+    if step == 2:
+        del model[-1]
+
+
+@pytest.mark.parametrize(
+    "change_model",
+    [
+        add_layer,
+        add_nested_modules,
+        add_user_of_initial_layer,
+        add_and_remove_layers,
+        remove_initial_layer,
+    ],
+)
+def test_steps_may_add_and_remove_submodules(change_model, capsys):
+    def run_job(worker):
+        model = nn.Sequential(nn.Linear(2, 2), nn.Tanh())
+        optimizer = torch.optim.Adam(model.parameters(), 0.1)
+        for step in worker.steps({"model": model, "optimizer": optimizer}):
+            known_ids = {id(p) for group in optimizer.param_groups for p in group["params"]}
+            change_model(model, step)
+            if parameters := [p for p in model.parameters() if id(p) not in known_ids]:
+                optimizer.add_param_group({"params": parameters})
+            optimizer.zero_grad()
+            model(torch.randn(3, 2)).square().sum().backward()
+            optimizer.step()
+        return repr(model), {name: v.tolist() for name, v in model.state_dict().items()}
+
+    check_job(run_job)
+    assert "warning" not in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("has_initial_metric", [True, False])
+def test_steps_may_create_metrics(has_initial_metric, capsys):
+    torchmetrics = pytest.importorskip("torchmetrics")
+
+    def create_tracker():
+        return torchmetrics.MetricTracker(torchmetrics.MeanMetric(), maximize=True)
+
+    def run_job(worker):
+        model = nn.ModuleDict({"tracker": create_tracker()} if has_initial_metric else {})
+        for step in worker.steps({"model": model}):
+            if "tracker" not in model:
+                model["tracker"] = create_tracker()
+            if step % 2 == 0:
+                model.tracker.increment()
+            model.tracker.update(torch.randn(3))
+        return model.tracker.compute_all().tolist()
+
+    check_job(run_job)
+    assert "warning" not in capsys.readouterr().err
+
+
+def create_hook(offset):
+    return lambda module, inputs, output: output + offset
+
+
+@pytest.mark.parametrize("removes_hooks", [False, True])
+def test_steps_may_repeat_an_initial_hook(removes_hooks, capsys):
+    def run_job(worker):
+        model, outputs = nn.Linear(2, 2), []
+        model.register_forward_hook(create_hook(0.5))
+        model.handle = model.register_forward_hook(create_hook(1.0))
+        for step in worker.steps({"model": model, "outputs": outputs}):
+            if removes_hooks and step % 2:
+                model.handle.remove()
+            model.handle = model.register_forward_hook(create_hook(1.0))
+            outputs.append(model(torch.ones(2)).tolist())
+        return outputs
+
+    check_job(run_job)
+    assert "warning" not in capsys.readouterr().err
+
+
+def test_hook_with_another_closure_is_not_restored_as_an_initial_one():
+    def run_job(worker):
+        model = nn.Linear(2, 2)
+        model.register_forward_hook(create_hook(1.0))
+        for step in worker.steps({"model": model}):
+            if step == 0:
+                model.register_forward_hook(create_hook(2.0))
+
+    with pytest.raises(MismatchError, match="hooks or functions of 'model'"):
+        LocalWorker(4, [2]).run_job(run_job)
+
+
+@pytest.mark.parametrize(
+    "create_function",
+    [
+        lambda step: functools.partial(create_hook(1.0), None, ()),
+        lambda step: functools.partial(nn.functional.softmin, dim=step % 2),
+    ],
+)
+def test_steps_may_assign_a_new_partial(create_function):
+    def run_job(worker):
+        model, outputs = nn.Module(), []
+        model.function = create_function(0)
+        for step in worker.steps({"model": model, "outputs": outputs}):
+            outputs.append(model.function(torch.randn(2, 2)).tolist())
+            model.function = create_function(step)
+        return outputs
+
+    check_job(run_job)
+
+
+def test_closures_whose_cells_can_change_are_not_equal():
+    def create_counter():
+        count = 0
+
+        def increment():
+            nonlocal count
+            count += 1
+
+        return increment, lambda: count
+
+    first, second, only_first, only_second = (create_counter() for _ in range(4))
+    only_first, only_second = only_first[0], only_second[0]
+    assert compute_function_key(first[1]) != compute_function_key(second[1])
+    assert compute_function_key(only_first) != compute_function_key(only_second)
+
+
+def test_steps_may_toggle_activation_checkpointing():
+    transformers = pytest.importorskip("transformers")
+    config = {"vocab_size": 8, "n_positions": 4, "n_embd": 4, "n_layer": 1, "n_head": 1}
+
+    def run_job(worker):
+        model = transformers.GPT2LMHeadModel(transformers.GPT2Config(**config, use_cache=False))
+        model.activation_checkpointing_enable()
+        for step in worker.steps({"model": model}):
+            model(tokens := torch.randint(8, (2, 4)), labels=tokens).loss.backward()
+            model.activation_checkpointing_disable()
+            if step != 1:
+                model.disable_input_require_grads()
+            model.activation_checkpointing_enable()
+        return model.lm_head.weight.grad.tolist(), len(model.transformer.wte._forward_hooks)
+
+    check_job(run_job, step_count=3)
