@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # Adding or removing a Lightning callback refuses an allowed resume
 
@@ -17,4 +17,11 @@ refused; the Trainer adapter's are top-level keys.
 
 **Elsewhere.** By reading, reordering two callbacks of one class exchanges their states, in both adapters. Lightning uses `state_key`.
 
-**Test.** `tests/known_bugs/frameworks/lightning_changed_callbacks_refuse_resume.py`, an expected failure. No fix has been tried.
+**Fix.** From version 6 of the input rules, a callback's number counts only those of its class. In any job, a changed program may lack an object with
+`state_dict` under a key of a dict. `--allow-change state` or `state:KEY` discards its saved state, and the error names that option. An object that
+another key still holds is refused as before.
+
+**Test.** `test_removed_object_is_discarded_with_consent`, and `test_job_continues_after_a_stop_inside_an_update_with_other_callbacks`. The script
+holds.
+
+**Cost.** A new version of the input rules. Callbacks of one class are still matched by their order.

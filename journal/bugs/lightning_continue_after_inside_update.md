@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # `--continue-after` fails if Lightning stopped between two microbatches
 
@@ -16,4 +16,10 @@ is then ahead of Lightning's counters, which `prepare_batch` refuses.
 
 **Elsewhere.** `trainer.should_stop` from any hook inside an update. By reading, the Trainer's `should_training_stop` in `on_substep_end`.
 
-**Test.** `tests/known_bugs/frameworks/lightning_continue_after_inside_update.py`, an expected failure. No fix has been tried.
+**Fix.** The final checkpoint holds the unapplied microbatches with their positions, as an attribute of `trainer`. The first step of the continued job
+applies them before its own, so the result equals that of a job that never stopped.
+
+**Test.** `test_job_continues_after_a_stop_inside_an_update_with_other_callbacks`. The script holds.
+
+**Cost.** That checkpoint has up to `accumulate_grad_batches - 1` batches, and that step has two updates. Hugging Face's Trainer with a stop in
+`on_substep_end` was not tried.

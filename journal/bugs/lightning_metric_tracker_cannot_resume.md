@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # A Lightning module with a `MetricTracker` can never resume
 
@@ -15,4 +15,17 @@ first step, cannot work: the load fails before that step.
 
 **Elsewhere.** Any `ModuleList` or `ModuleDict` that steps extend, such as metrics created for each validation loader.
 
-**Test.** `tests/known_bugs/frameworks/lightning_metric_tracker_cannot_resume.py`, an expected failure. No fix has been tried.
+**Fix.** If the names of a module's submodules differ from the initial ones, its node also holds the children of each changed parent
+(`state/torch/submodules.py`). An added submodule is saved by the fields of its `__getstate__`, and a restore calls its `__setstate__`, as pickle
+does. A library's function in an attribute is saved by name.
+
+**Test.** `tests/unit/state/test_changed_structure.py`, and the row `metric_tracker` of `test_option_table.py`. The script holds.
+
+**Failed attempt.** The migration of snapshots before version 3 took the node's fourth item for an attribute table, and silently reset
+`_increment_called`. The script did not show that, but a resume at every step did. The migration now needs a snapshot without outlines.
+
+**Cost.** One more walk of the submodules at each snapshot; not timed. A checkpoint that names a class or function which the initial state lacks needs
+`--trust-archive` with `--from-archive`. That now includes a library's function that a step has assigned, which was a placeholder.
+
+**Not covered.** A step that moves an initial submodule to a new name, changes a submodule's class while it adds others, or adds a parametrized one.
+The resume is refused as before.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # Turning activation checkpointing off and on makes a Trainer unresumable
 
@@ -16,4 +16,15 @@ which the snapshot reports.
 
 **Elsewhere.** Other TRL trainers that use `disable_gradient_checkpointing`, and Hugging Face models inside Lightning modules.
 
-**Test.** `tests/known_bugs/frameworks/trainer_checkpointing_toggle_cannot_resume.py`, an expected failure. No fix has been tried.
+**Fix.** A function or partial that a step creates is saved as the initial one that it equals (`state/codec/function_keys.py`): the same code,
+arguments and closure, where a cell counts by its value only if nothing can assign to it. Any other partial is saved by its parts. A module's hooks
+are restored if each is or equals one of its initial hooks (`state/torch/hook_tables.py`), and so are their handles, with which a model with a PEFT
+adapter removes them.
+
+**Why not every hook.** The manual lets a job add its hook again in the first step after a resume. A restore of that hook would apply it twice. A job
+that repeats a hook which is also an initial one in that way now has this defect, and only the replay check notices it.
+
+**Test.** `tests/unit/state/test_changed_structure.py`, and the row `streamed_evaluation` of `test_option_table.py`. The script holds. TRL is not
+installed, so it was not run.
+
+**Cost.** A snapshot has about 10 bytes for each repeated hook. `transformers` adds one at each `enable`, and never removes it.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # A Trainer with a streamed `eval_dataset` can never resume
 
@@ -17,4 +17,13 @@ With it listed, the job runs on, and the resume fails in the same way.
 **Elsewhere.** Any unsavable attribute that a step gives the Trainer. With a list as `train_dataset`, the job instead fails at a checkpoint with the
 unrelated name `_signature_columns<reset>`.
 
-**Test.** `tests/known_bugs/frameworks/trainer_streamed_evaluation_cannot_resume.py`, an expected failure. No fix has been tried.
+**Fix.** Both adapters reset the position that an evaluation's pass leaves in a Hugging Face stream, which only its `state_dict` reads
+(`integrations/evaluation_streams.py`). The attributes of a framework's object are now treated as a module's: one that cannot be saved becomes a
+placeholder and is announced, a changed one is named at the checkpoint, and the others are saved.
+
+**Rejected.** Omitting the position from all digests would hide the progress of a job that carries it from step to step with `state_dict`.
+
+**Test.** The rows `streamed_evaluation` and `metric_tracker` of `test_option_table.py`, and
+`test_unsaved_attribute_of_a_framework_object_is_announced_and_spares_the_others`. The script holds. A stream from the Hub was not tried.
+
+**Cost.** Between two steps, the `state_dict` of an evaluation stream has its initial position.

@@ -158,6 +158,34 @@ def fit_torchmetrics(create_trainer):
     return trainer
 
 
+def fit_metric_tracker(create_trainer):
+    """Each validation adds a submodule, and reads a Hugging Face stream."""
+    import datasets
+
+    class TrackedClassifier(Classifier):
+        def __init__(self):
+            super().__init__()
+            accuracy = torchmetrics.Accuracy("multiclass", num_classes=3)
+            metrics = [accuracy, torchmetrics.F1Score("multiclass", num_classes=3)]
+            self.tracker = torchmetrics.MetricTracker(torchmetrics.MetricCollection(metrics))
+
+        def on_validation_epoch_start(self):
+            self.tracker.increment()
+
+        def validation_step(self, batch, batch_index):
+            self.tracker.update(self(batch["inputs"]), batch["labels"])
+
+        def on_validation_epoch_end(self):
+            self.log_dict({name: v.sum() for name, v in self.tracker.compute_all().items()})
+
+    trainer = create_trainer(max_epochs=3)
+    inputs, labels = create_points(7, 2).tensors
+    records = datasets.Dataset.from_dict({"inputs": inputs, "labels": labels})
+    loader = DataLoader(records.to_iterable_dataset().with_format("torch"), 2)
+    trainer.fit(TrackedClassifier(), create_loaders(trainer)[0], loader)
+    return trainer
+
+
 def fit_manual_optimization(create_trainer):
     class ManualClassifier(Classifier):
         def __init__(self):

@@ -95,6 +95,20 @@ def test_example_exports_its_weights(cluster, tmp_path, monkeypatch):
     assert f"FINAL step 96 {digest}" in cluster.read_log()
 
 
+def test_job_continues_after_a_stop_inside_an_update_with_other_callbacks(
+    create_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    target, result = f"{JOBS.with_name('lightning_early_stop.py')}:train", tmp_path / "result"
+    create_cluster("clean").run(target, "continue", workers=1, **OPTIONS)
+    expected, cluster = result.read_text(), create_cluster()
+    cluster.run(target, "stop", workers=1, **OPTIONS)
+    assert result.read_text().startswith("2 ")
+    changes = ["args", "state:callbacks/EarlyStopping"]
+    cluster.run(target, "continue", workers=1, continue_after=3, allow_change=changes, **OPTIONS)
+    assert result.read_text() == expected
+
+
 @pytest.fixture
 def fit_model(monkeypatch, tmp_path):
     """Run in this process, without checkpoints."""

@@ -35,6 +35,7 @@ KILL_STEPS = {
         "stream": 7,
         "generation": 7,
         "classification": 7,
+        "streamed_evaluation": 7,
     },
     "lightning": {
         "default": 7,
@@ -42,6 +43,7 @@ KILL_STEPS = {
         "limits": 7,
         "early_stopping": 13,
         "torchmetrics": 7,
+        "metric_tracker": 7,
         "manual_optimization": 7,
         "finetuning": 8,
         "average": 6,
@@ -51,7 +53,11 @@ KILL_STEPS = {
         "module_loaders": 7,
     },
 }
-CHEAP_CASES = [("trainer", "best_model", 2), ("lightning", "limits", 2)]
+CHEAP_CASES = [
+    ("trainer", "best_model", 2),
+    ("lightning", "limits", 2),
+    ("trainer", "streamed_evaluation", 1),
+]
 CASES = [
     pytest.param(*case, marks=() if case in CHEAP_CASES else pytest.mark.expensive)
     for worker_count in (2, 1)

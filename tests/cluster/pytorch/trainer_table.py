@@ -263,6 +263,31 @@ def create_classification():
     )
 
 
+class CheckpointingToggle(transformers.TrainerCallback):
+    """As TRL's DPOTrainer does for its reference model."""
+
+    def on_step_end(self, args, state, control, model, **_options):
+        model.activation_checkpointing_disable()
+        model.activation_checkpointing_enable()
+
+
+def create_streamed_evaluation():
+    import datasets
+
+    rows = [record["labels"].tolist() for record in create_records(7, 2)]
+    path = Path(f"rows-{os.environ.get('RANK', 0)}.jsonl")
+    path.write_text("".join(json.dumps({"input_ids": row}) + "\n" for row in rows))
+    stream = datasets.load_dataset("json", data_files=str(path), streaming=True, cache_dir="cache")
+    streams = {"first": stream["train"].map(lambda record: {"labels": record["input_ids"]})}
+    return create_trainer(
+        objects={"eval_dataset": streams, "callbacks": [CheckpointingToggle()]},
+        num_train_epochs=2,
+        eval_strategy="epoch",
+        activation_checkpointing=True,
+        accelerator_config={"dispatch_batches": False},
+    )
+
+
 def run_trainer(worker):
     torch.set_num_threads(1)
     if worker and worker.world_size > 1:

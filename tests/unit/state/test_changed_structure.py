@@ -7,6 +7,7 @@ import pytest
 
 from stepmark.errors import MismatchError
 from stepmark.state.codec.function_keys import compute_function_key
+from stepmark.state.variables.exemptions import AttributeHolder
 from tests.unit.state.helpers import LocalWorker, check_job
 
 torch = pytest.importorskip("torch")
@@ -182,3 +183,14 @@ def test_steps_may_toggle_activation_checkpointing():
         return model.lm_head.weight.grad.tolist(), len(model.transformer.wte._forward_hooks)
 
     check_job(run_job, step_count=3)
+
+
+def test_unsaved_attribute_of_a_framework_object_is_announced_and_spares_the_others(capsys):
+    def run_job(worker):
+        holder = AttributeHolder()
+        for _ in worker.steps({"trainer": holder}):
+            holder.count, holder.values = getattr(holder, "count", 0) + 1, (n for n in "ab")
+        return holder.count
+
+    check_job(run_job)
+    assert "cannot hold state/trainer<attributes>/values" in capsys.readouterr().err

@@ -207,3 +207,29 @@ def test_renamed_attribute_is_refused_and_a_removed_one_is_not():
         resume_job(train, ["count"], ["total"])
     assert resume_job(train, ["count"], ["total"], ["state:model<attributes>/count"]) == 3
     assert resume_job(train, ["count", "total"], ["count"]) == 6
+
+
+class Counter:
+    def __init__(self, inner=None):
+        self.count, self.inner = 0, inner
+
+    def state_dict(self):
+        return {"count": self.count, "inner": self.inner}
+
+    def load_state_dict(self, saved):
+        self.count = saved["count"]
+
+
+def count_steps(worker, names):
+    counters = {name: Counter(Counter()) for name in names}
+    for _ in worker.steps(state := {"counters": counters}):
+        for counter in counters.values():
+            counter.count += 1
+    return {name: counter.count for name, counter in state["counters"].items()}
+
+
+@pytest.mark.parametrize("accepted", ["state", "state:counters/b"])
+def test_removed_object_is_discarded_with_consent(accepted):
+    with pytest.raises(MismatchError, match="add --allow-change state:counters/b"):
+        resume_job(count_steps, "ab", "ac")
+    assert resume_job(count_steps, "ab", "ac", [accepted]) == {"a": 6, "c": 3}
