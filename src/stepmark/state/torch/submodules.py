@@ -12,7 +12,11 @@ SubmoduleClasses = dict[str, tuple[type, list[str]]]
 
 
 def list_submodule_classes(root: torch.nn.Module) -> SubmoduleClasses:
-    return {name: (type(module), list(module._modules)) for name, module in root.named_modules()}
+    return {name: (type(module), _list_keys(module)) for name, module in root.named_modules()}
+
+
+def _list_keys(module: torch.nn.Module) -> list[str]:
+    return [key for key, _ in module._modules.items()]  # That of a ScriptModule is not iterable.
 
 
 def find_changes(
@@ -30,9 +34,9 @@ def find_changes(
     ):
         return None
     return added, {
-        name: dict(module._modules)
+        name: dict(module._modules.items())
         for name, module in kept.items()
-        if list(module._modules) != initial[name][1]
+        if _list_keys(module) != initial[name][1]
     }
 
 
