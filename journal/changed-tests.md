@@ -880,7 +880,10 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 
 ## Small values in a step's locals, and comprehensions
 
-| Test | Change | Why it is as strict |
-|---|---|---|
 | `test_late_local_fails_a_further_trial_which_is_repeated_after_the_remedy` | The local is `["2"]` instead of `[2]`. | A list of numbers now resumes exactly. One of text still needs the trial, and the assertions are unchanged. |
 | `test_steps_that_a_comprehension_with_a_call_collects_are_refused`, an expected failure | Replaced by `test_comprehension_whose_result_is_used_is_recognized` and a run on real processes | The refusal has its own message and remedy, so it is not the result of `stop_tracing`. |
+## Datasets
+
+- `test_fingerprint_equals_that_of_release_0_2_0` runs under version 5 of the input rules, because version 6 omits the headers of tar files. Its digests are unchanged.
+- `test_read_of_a_shared_dataset_may_exceed_the_lock_timeout` required a refusal, and now requires the right records. Its read waits ten times the timeout.
+- `test_slow_read_that_waits_for_its_own_thread_has_no_timeout` waits for a real pool without a timeout. Its earlier form, a wait with a timeout, is the test above.

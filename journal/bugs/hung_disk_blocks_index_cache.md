@@ -1,4 +1,4 @@
-Status: open if the machine is the only spare
+Status: fixed
 
 # A recovery blocks on the index cache of a spare whose disk hangs
 
@@ -12,4 +12,9 @@ but not a stall.
 
 **Partial fix.** Such a spare is [the last to get a rank](hung_spare_blocks_restore.md). No fix of the write has been tried.
 
-**Test.** `tests/known_bugs/disks/hung_disk_blocks_index_cache.py`, an expected failure.
+**Fix.** One thread makes all changes of the cache, in order (`data/index/cache_writes.py`). A rank waits 10 s for a change, and for no further one
+until the disk has caught up.
+
+**Test.** `test_dataset_opens_while_the_writes_to_its_cache_hang`. The script holds.
+
+**Cost.** Such a spare scans the files or gets the index from a peer. A read of the cache that hangs still blocks the rank.

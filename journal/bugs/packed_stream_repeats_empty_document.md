@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # One empty document fails a small unshuffled packed job
 
@@ -11,4 +11,11 @@ Status: open
 **Cause.** `data/order/packing.py`, `_fill_buffer`: without a shuffle, a stream gets the same document in every epoch, and the limit assumes that it
 has seen them all.
 
-**Test.** `tests/known_bugs/library/packed_stream_repeats_empty_document.py`, an expected failure. No fix has been tried.
+**Fix.** Such a stream counts as exhausted, as it does with a number of `epochs`, and the worker logs that the batches lack its sequences. The error
+remains if every stream is empty, and in a mix, whose batches must be full. There it names the stream and the remedy.
+
+**Rejected.** Giving the stream another stream's documents would repeat them, and `stepmark records` could no longer derive a document's position.
+
+**Test.** `test_unshuffled_stream_without_tokens_is_left_out`. The script holds.
+
+**Cost.** Each process first tokenizes the empty document 1,000 times.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed in new jobs
 
 # A job that writes its own local tar shard cannot recover
 
@@ -15,4 +15,10 @@ block's digest covers the headers.
 
 **Elsewhere.** A single loop that writes its training shards first. Correcting the manual may be the fix.
 
-**Test.** `tests/known_bugs/library/rewritten_tar_refuses_recovery.py`, an expected failure. No fix has been tried.
+**Fix.** From version 6 of the input rules, a scan also digests the names and data of the members, and the fingerprint has that digest with the
+blocks' record counts. Reads are still verified by the blocks' bytes.
+
+**Test.** `test_fingerprint_of_a_tar_file_covers_its_records_and_not_its_times`. The script holds.
+
+**Cost.** A scan hashes the members' data twice; not timed. A stored job, and a wrapper that takes the fingerprint in module-level code, keep the
+earlier fingerprint and its defect.

@@ -25,7 +25,7 @@ from stepmark.data.rules import get_rules_version
 from stepmark.data.source import UNKNOWN_STEP_COUNT
 from stepmark.data.tokenizer_lock import synchronize_tokenizers
 from stepmark.data.transforms import Transform, transform_chunk
-from stepmark.errors import UsageError
+from stepmark.errors import DataError, UsageError
 
 _NO_NAMES: Set[str] = frozenset()
 
@@ -145,6 +145,8 @@ class BatchReader:
         messages = self._schedule.settings.context.all_gather(message)
         epochs, are_exhausted = zip(*map(msgspec.msgpack.decode, messages), strict=True)
         if all(are_exhausted):
+            if self._schedule.settings.epochs is None:
+                raise DataError("tokenize returned no tokens for the records of every stream")
             self.step_count = self.next_step
         return int(min(epochs))
 

@@ -4,7 +4,6 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Collection, Iterable, Sequence
-from pathlib import Path
 from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
@@ -20,6 +19,7 @@ from stepmark.data.layout import (
     compute_starts,
     divide_up,
 )
+from stepmark.data.lock_waits import describe_lock_wait
 from stepmark.data.rules import get_rules_version
 from stepmark.errors import MismatchError, UsageError
 
@@ -153,11 +153,11 @@ class _SharedReader:
     def __init__(self, dataset: Dataset) -> None:
         self._dataset = dataset
         self._lock = threading.RLock()
-        self._process_id, self._owner_id = os.getpid(), 0
+        self._process_id, self._owner = os.getpid(), threading.current_thread()
 
     def read_records(self, ids: IntArray) -> Any:
         is_locked = self._acquire_lock()
-        self._owner_id = threading.get_native_id()
+        self._owner = threading.current_thread()
         try:
             return self._dataset.read_records(ids)
         finally:
@@ -173,7 +173,7 @@ class _SharedReader:
         while attempt_count < _LOCK_ATTEMPT_COUNT:
             if self._lock.acquire(timeout=timeout):
                 return True
-            current = _describe_lock_wait(self._owner_id)
+            current = describe_lock_wait(self._owner)
             is_blocked = current is not None and current == previous
             attempt_count, previous = attempt_count + 1 if is_blocked else 0, current
         raise UsageError(
@@ -181,17 +181,6 @@ class _SharedReader:
             f".read_records, which has been blocked on a lock for {_LOCK_TIMEOUT_SECONDS:g} s; "
             "create a dataset for each loader"
         )
-
-
-def _describe_lock_wait(thread_id: int) -> str | None:
-    """Return a text that changes whenever the thread runs, or None if it sleeps or does I/O."""
-    directory = Path(f"/proc/self/task/{thread_id}")
-    try:
-        function = (directory / "wchan").read_text()  # It is 0 if the kernel has no symbols.
-        is_lock_wait = function == "0" or "futex" in function
-        return (directory / "schedstat").read_text() if is_lock_wait else None
-    except OSError:
-        return ""
 
 
 _shared_readers = weakref.WeakValueDictionary[tuple[int, int], _SharedReader]()

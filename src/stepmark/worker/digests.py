@@ -62,6 +62,8 @@ class Reference(msgspec.Struct, array_like=True):
     """Release 0.2.0 computed them, with compute_released_batch_digest."""
     has_released_checksums: bool = True
     """Up to release 0.3.0, `sent` covered other `torch.distributed` collectives."""
+    packed_epochs: list[str] = []
+    """For each phase, the result of get_packed_epochs."""
 
 
 class DigestLog:

@@ -92,7 +92,7 @@ class ReplayCheck:
             self._snapshot_generation = min(committing, reference.generation)
         input_settings = {"dataset", *assignment.input_fingerprint}
         self.is_input_changed = bool(accepted & input_settings)
-        self._saved_input = reference.input
+        self._saved_input, self._saved_packed_epochs = reference.input, reference.packed_epochs
         self.is_rolled_back = not self.has_input(assignment.input_fingerprint)
         """A newer checkpoint, which a rollback has deleted, had other input."""
         is_same_program = reference.program in (
@@ -115,6 +115,13 @@ class ReplayCheck:
         self._state, self._unverified_keys = state, unverified_keys
         if not set(input_settings).isdisjoint(self._session.accepted_changes):
             self.is_input_changed, self.reference_steps = True, {}
+
+    def add_packed_epochs(self, epochs: str) -> None:
+        """Call it for each phase. Other `epochs` change the batches after a stream's old end."""
+        self._next_reference.packed_epochs.append(epochs)
+        pairs = zip(self._saved_packed_epochs, self._next_reference.packed_epochs, strict=False)
+        if self._is_program_changed and any(saved != current for saved, current in pairs):
+            self.reference_steps = {}
 
     def has_input(self, fingerprint: dict[str, str]) -> bool:
         """Whether the checkpoint was taken with this input."""

@@ -96,6 +96,7 @@ class StepLoop(Generic[BatchT]):
         session.cleanup.callback(source.close)
         set_state_test(state.is_initial_object)
         session.cleanup.callback(set_state_test, None)
+        replay.add_packed_epochs(get_packed_epochs(source))
         fingerprint = self._open_later_source() if previous else self._open_first_source()
         phases.begin_phase(state, fingerprint, source.get_step_count(), get_packed_epochs(source))
         self._snapshots = Snapshots(session, state, phases, self._consent)

@@ -83,3 +83,17 @@ def pack_in_phases(worker):
     if not settings["is_last"]:
         for _ in worker.steps({}, range(2)):
             pass
+
+
+def pack_uneven_documents(worker):
+    """The second stream ends after one step of each epoch, and the first after eight."""
+    documents = stepmark.GeneratedDataset(
+        lambda ids: [[1] * (8 - 7 * index) for index in ids.tolist()], record_count=2, version="1"
+    )
+    packed, epochs = (
+        stepmark.PackedDataset(documents, 1, pad_token=0),
+        json.loads(sys.argv[1])["epochs"],
+    )
+    loader = stepmark.Loader(packed, global_batch_size=2, shuffle=False, epochs=epochs)
+    for batch in worker.steps({}, loader):
+        worker.emit(b"%d" % len(batch.records))

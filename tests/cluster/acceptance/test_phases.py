@@ -113,6 +113,14 @@ def test_resize_with_an_appended_phase_and_more_epochs_of_a_finished_one_are_ref
     assert "epochs cannot change from 1 to 3" in cluster.read_log()
 
 
+def test_packed_job_that_stopped_after_the_end_of_a_stream_gets_more_epochs(cluster):
+    run_job(
+        cluster, "pack_uneven_documents", {"epochs": 1}, workers=1, stop_at_step=3, exit_code=75
+    )
+    run_job(cluster, "pack_uneven_documents", {"epochs": 2}, workers=1, allow_change=["args"])
+    assert cluster.read_output() == b"2112" + b"1" * 12
+
+
 @pytest.mark.xfail(strict=True, raises=MismatchError, reason="a known issue: phases fix the count")
 def test_job_with_phases_is_resizable():
     check_resizable({"dataset": "range(0, ..., 1)", PHASES_SETTING: "several"}, 2)

@@ -1,7 +1,11 @@
 """Compressed JSONL, WebDataset and Arrow shards, as their usual writers produce them."""
 
 import gzip
+import io
 import subprocess
+import tarfile
+import threading
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
@@ -12,7 +16,7 @@ import pytest
 from stepmark.compatibility import zstd
 from stepmark.data import ArrowDataset, JsonlDataset, TarDataset
 from stepmark.data.formats import block_readers
-from stepmark.data.index import indexing
+from stepmark.data.index import cache_writes, indexing
 from stepmark.errors import DataError
 from tests.unit.data.support import open_loader, read_batches, read_values, write_dataset
 
@@ -147,3 +151,33 @@ def test_arrow_stream_may_change_its_dictionaries(
             writer.write(batch)
     expected = [row for batch in batches for row in batch.to_pylist()]
     assert read_values(ArrowDataset(tmp_path / "a.arrow"), tmp_path) == expected
+
+
+@pytest.mark.parametrize("mode", ["w", "w:gz"])
+def test_fingerprint_of_a_tar_file_covers_its_records_and_not_its_times(tmp_path, mode):
+    def compute_fingerprint(directory_name, mtime, name="1.cls", data=b"1"):
+        (directory := tmp_path / directory_name).mkdir()
+        with tarfile.open(
+            path := directory / f"a.tar{mode[1:].replace(':', '.')}", mode
+        ) as archive:
+            (member := tarfile.TarInfo(name)).size, member.mtime = len(data), mtime
+            archive.addfile(member, io.BytesIO(data))
+        return open_loader(TarDataset(path), directory).get_fingerprint()["dataset"]
+
+    expected = compute_fingerprint("first", 1.5)
+    assert compute_fingerprint("later", 2.25) == expected
+    assert compute_fingerprint("data", 1.5, data=b"2") != expected
+    assert compute_fingerprint("name", 1.5, name="2.cls") != expected
+
+
+def test_dataset_opens_while_the_writes_to_its_cache_hang(tmp_path, monkeypatch):
+    is_thawed, mkdir = threading.Event(), Path.mkdir
+    (tmp_path / "a.jsonl").write_text("1\n")
+    monkeypatch.setattr(cache_writes, "WRITE_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(Path, "mkdir", lambda *a, **k: is_thawed.wait(30) and mkdir(*a, **k))
+    try:
+        assert read_values(JsonlDataset(tmp_path / "a.jsonl"), tmp_path / "cache") == [1]
+    finally:
+        is_thawed.set()
+    cache_writes.write_cache((is_written := threading.Event()).set)
+    assert is_written.wait(60) and list((tmp_path / "cache").glob("*.index"))

@@ -222,3 +222,22 @@ def test_invalid_tokenizer_is_rejected(tokenize, error_type, message):
 def test_invalid_arguments_are_rejected(create, message):
     with pytest.raises(UsageError, match=message):
         create(create_numbers(5))
+
+
+def test_unshuffled_stream_without_tokens_is_left_out(tmp_path):
+    def create_loader(tokenize):
+        packed = PackedDataset(create_numbers(4), 1, tokenize)
+        options = {"global_batch_size": 4, "shuffle": False, "epochs": None, "max_steps": 1200}
+        (loader := Loader(packed, **options)).open(create_context(tmp_path))
+        return loader
+
+    loader, resumed = (create_loader(lambda number: [number] * int(number != 2)) for _ in "ab")
+    loader.start(0, None)
+    for step in range(1100):
+        batch = loader.fetch_batch()
+        assert (batch.epoch, batch.records.tolist()) == (step, [[0], [1], [3]])
+    resumed.start(1100, loader.get_cursor())
+    assert resumed.fetch_batch().ids.tolist() == loader.fetch_batch().ids.tolist()
+    assert resumed.get_cursor() == loader.get_cursor()
+    with pytest.raises(DataError, match="no tokens"):
+        create_loader(lambda number: []).start(0, None)

@@ -53,6 +53,7 @@ def test_fingerprint_equals_that_of_release_0_2_0(
 ):
     monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 5000 if "tar" in suffix else 50)
     set_chunk_bytes(monkeypatch, chunk_bytes)
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "5")  # Version 6 omits the headers of tar files.
     assert write_dataset(tmp_path, suffix, [100, 0, 31]).get_fingerprint().endswith(digest)
 
 

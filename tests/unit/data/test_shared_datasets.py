@@ -138,8 +138,7 @@ def test_two_datasets_may_share_a_file():
 
 def test_read_of_a_shared_dataset_may_exceed_the_lock_timeout(monkeypatch):
     monkeypatch.setattr(generated, "_LOCK_TIMEOUT_SECONDS", 0.1)
-    with pytest.raises(UsageError, match="create a dataset for each loader"):
-        read_with_two_loaders(True, 3)
+    assert read_with_two_loaders(True, 1) == [[0, 1], [0, 1, 2, 3]]
 
 
 def test_slow_read_of_a_shared_dataset_has_no_timeout(monkeypatch):
@@ -160,24 +159,21 @@ def test_slow_read_of_a_shared_dataset_has_no_timeout(monkeypatch):
     assert events == [4, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="slow_pooled_read_is_refused")
 def test_slow_read_that_waits_for_its_own_thread_has_no_timeout(monkeypatch):
     monkeypatch.setattr(generated, "_LOCK_TIMEOUT_SECONDS", 0.1)
-    is_reading, is_downloaded = threading.Event(), threading.Event()
+    is_reading = threading.Event()
 
     def read_records(ids):
         is_reading.set()
-        is_downloaded.wait(30)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(time.sleep, len(ids) == 4).result()
         return ids.tolist()
 
     dataset = GeneratedDataset(read_records, record_count=8)
     with ThreadPoolExecutor(1) as executor:
         executor.submit(list, iterate_records(dataset, 4))
         assert is_reading.wait(60)
-        try:
-            assert list(iterate_records(dataset, 2)) == [[0, 1]]
-        finally:
-            is_downloaded.set()
+        assert list(iterate_records(dataset, 2)) == [[0, 1]]
 
 
 def iterate_records(dataset, batch_size, max_steps=1):

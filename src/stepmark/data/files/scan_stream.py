@@ -46,13 +46,13 @@ class ScanStream(SeekableStream):
         return data
 
     def read_range(self, offset: int, length: int) -> bytes:
-        return b"".join(self._slice_pages(offset, offset + length))
+        return b"".join(self.slice_pages(offset, offset + length))
 
     def add_records(self, start: int, end: int, record_count: int) -> None:
         """Extend the open block to `end`, or open one at `start`."""
         if self.block_start is None:
             self.block_start = self._block_end = start
-        for data in self._slice_pages(self._block_end, end):
+        for data in self.slice_pages(self._block_end, end):
             self._hasher.update(data)
         self._block_end = end
         self.record_count += record_count
@@ -76,7 +76,7 @@ class ScanStream(SeekableStream):
             self._has_lock = False
             _large_record_lock.release()
 
-    def _slice_pages(self, start: int, end: int) -> Iterator[memoryview]:
+    def slice_pages(self, start: int, end: int) -> Iterator[memoryview]:
         while start < min(end, self._size):
             index, offset = divmod(start, self._page_bytes)
             if index in self._pages:

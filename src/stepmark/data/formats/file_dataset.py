@@ -21,7 +21,7 @@ from stepmark.data.index.contexts import (
 )
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.indexing import Indexer
-from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
+from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard, ShardIndex
 from stepmark.data.layout import DatasetLayout, IntArray
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.rules import get_rules_version
@@ -69,7 +69,8 @@ class FileDataset(ABC, Generic[WindowT]):
             return layout.fingerprint
         # A wrapper may keep or hash it before the rules version of a resumed job is known.
         omitted_details.add(details := self.describe_details(reader.index.data.shards))
-        return layout.fingerprint.removesuffix(details)
+        digests = self._compute_records_digest(reader.index), reader.index.content_digest
+        return layout.fingerprint.removesuffix(details).replace(*digests)
 
     def read_records(self, ids: ArrayLike) -> Any:
         """Return the verified records with these ids, in the form of Batch.records."""
@@ -132,7 +133,7 @@ class FileDataset(ABC, Generic[WindowT]):
         layout = DatasetLayout(
             fingerprint=(
                 f"{self._format_name}: {index.block_starts[-1]} records in "
-                f"{len(index.data.shards)} shards, digest {index.content_digest}"
+                f"{len(index.data.shards)} shards, digest {self._compute_records_digest(index)}"
                 f"{self.describe_details(index.data.shards)}"
             ),
             block_starts=index.block_starts,
@@ -168,6 +169,9 @@ class FileDataset(ABC, Generic[WindowT]):
                     f"has {shards[0].record_type}"
                 )
         return b""
+
+    def _compute_records_digest(self, index: ShardIndex) -> str:
+        return index.content_digest
 
     def describe_details(self, shards: list[Shard]) -> str:
         """Return the fingerprint's suffix for bytes that no block's or footer's digest covers."""

@@ -9,6 +9,7 @@ from operator import itemgetter
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from stepmark.data.files.compression import open_stream
@@ -16,8 +17,9 @@ from stepmark.data.files.file_reader import SCAN_CHUNK_BYTES, FileReader, Loaded
 from stepmark.data.files.scan_stream import ScanStream, open_scan_stream
 from stepmark.data.files.shard_files import Paths
 from stepmark.data.formats.file_dataset import FileDataset
-from stepmark.data.index.shard_index import BlockRule, Shard, pack_blocks
+from stepmark.data.index.shard_index import BlockRule, Shard, ShardIndex, pack_blocks
 from stepmark.data.layout import IntArray
+from stepmark.data.rules import get_rules_version
 from stepmark.errors import DataError
 
 TarRecord = dict[str, str | bytes]
@@ -38,9 +40,12 @@ class TarDataset(FileDataset[list[TarRecord]]):
         super().__init__(paths, storage_options, "tar")
 
     def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
+        hasher = xxhash.xxh3_64() if get_rules_version() >= 6 else None
         try:
             with open_scan_stream(reader) as stream, _open_archive(stream) as archive:
-                for start, end in _find_records(archive, reader):
+                for start, end, members in _find_records(archive, reader):
+                    if hasher is not None:
+                        _hash_members(hasher, stream, members)
                     block_start = stream.block_start
                     if block_start is not None and start - block_start >= rule.block_bytes:
                         stream.end_block()
@@ -51,7 +56,19 @@ class TarDataset(FileDataset[list[TarRecord]]):
             raise DataError(f"{reader.path!r} is not a complete tar file: {error}") from error
         payload_bytes = sum(length for _, length, _, _ in stream.blocks)
         blocks = pack_blocks(stream.blocks)
-        return Shard(reader.file, blocks, payload_bytes, is_compressed=stream.is_compressed)
+        details = b"" if hasher is None else hasher.digest()
+        return Shard(
+            reader.file, blocks, payload_bytes, details=details, is_compressed=stream.is_compressed
+        )
+
+    def _compute_records_digest(self, index: ShardIndex) -> str:
+        """Unlike the digests of the blocks, it omits the times and owners in the headers."""
+        if get_rules_version() < 6:
+            return index.content_digest
+        hasher = xxhash.xxh3_64(b"compressed" if index.is_compressed else b"plain")
+        for shard in index.data.shards:
+            hasher.update(shard.details + shard.blocks["record_count"].tobytes())
+        return hasher.hexdigest()
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> list[TarRecord]:
         records = []
@@ -94,15 +111,25 @@ def _list_members(
         yield directory + separator + stem, extension.lower(), member
 
 
-def _find_records(archive: tarfile.TarFile, reader: FileReader) -> Iterator[tuple[int, int]]:
-    """Yield the start and end offset of each record."""
+def _hash_members(hasher: Any, stream: ScanStream, members: list[tarfile.TarInfo]) -> None:
+    for member in members:
+        hasher.update(b"%a %d " % (member.name, member.size))
+        for data in stream.slice_pages(member.offset_data, member.offset_data + member.size):
+            hasher.update(data)
+
+
+def _find_records(
+    archive: tarfile.TarFile, reader: FileReader
+) -> Iterator[tuple[int, int, list[tarfile.TarInfo]]]:
+    """Yield the start offset, the end offset and the members of each record."""
     path, rows = reader.path, array("Q")
     extension_sets: dict[frozenset[str], int] = {}
     for key, group in groupby(_list_members(archive, path), itemgetter(0)):
-        start, extensions = -1, tuple[str, ...]()
+        start, extensions, members = -1, tuple[str, ...](), []
         for _, extension, member in group:
             start, end = start if extensions else member.offset, member.offset_data + member.size
             extensions += (extension,)
+            members.append(member)
             if end - start > MAX_RECORD_BYTES:
                 raise DataError(
                     f"record {key!r} of {path!r} is longer than {MAX_RECORD_BYTES} bytes"
@@ -111,7 +138,7 @@ def _find_records(archive: tarfile.TarFile, reader: FileReader) -> Iterator[tupl
             raise DataError(f"record {key!r} of {path!r} repeats an extension: {extensions}")
         set_index = extension_sets.setdefault(extension_set, len(extension_sets))
         rows.extend((hash(key) % 2**64, set_index, start))
-        yield start, end + -end % tarfile.BLOCKSIZE
+        yield start, end + -end % tarfile.BLOCKSIZE, members
     _check_adjacency(reader, np.frombuffer(rows, np.uint64).reshape(-1, 3), list(extension_sets))
 
 

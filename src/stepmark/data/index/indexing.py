@@ -7,7 +7,6 @@ import functools
 import shutil
 import threading
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import chain, compress, zip_longest
 from pathlib import Path
 from types import NoneType
@@ -19,6 +18,7 @@ import xxhash
 from stepmark.data.files.file_reader import FileReader
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
 from stepmark.data.files.table_logs import check_table_logs
+from stepmark.data.index.cache_writes import write_cache
 from stepmark.data.index.copies import verify_scans
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.gathering import gather_results
@@ -107,7 +107,7 @@ class Indexer(msgspec.Struct, frozen=True):
         index = self._obtain_launch_index(known, is_active)
         if index is not known:
             save_index(cache_path, index)
-            shutil.rmtree(self._get_results_directory(), ignore_errors=True)
+            write_cache(functools.partial(shutil.rmtree, self._get_results_directory(), True))
         if index is not known or not is_active:
             track_written_files(cache_path, self.files, index)
             if self.context.file_lists is not None:
@@ -168,9 +168,8 @@ class Indexer(msgspec.Struct, frozen=True):
         context = self.context
         if context.world_size == 1:
             if index.checksum != statuses[0].checksum:
-                with suppress(OSError):  # The cache is disposable.
-                    context.cache_directory.mkdir(parents=True, exist_ok=True)
-                    self._get_marker_path().touch()
+                write_cache(lambda: context.cache_directory.mkdir(parents=True, exist_ok=True))
+                write_cache(self._get_marker_path().touch)
             return
         is_owner = [each.is_unverified and each.checksum == index.checksum for each in statuses]
         if any(is_owner):
@@ -191,7 +190,7 @@ class Indexer(msgspec.Struct, frozen=True):
                 shards,
             )
         if statuses[context.rank].is_unverified:
-            self._get_marker_path().unlink(missing_ok=True)
+            write_cache(self._get_marker_path().unlink)
 
     def _get_results_directory(self) -> Path:
         return self._get_cache_path().with_suffix(".partial")
@@ -372,19 +371,20 @@ def get_cache_name(format_name: str, files: ShardFiles) -> str:
     key: list[object] = [_get_definition(format_name, files), path]
     if _first_stores.setdefault(_hash_value(key), store) != store:
         apply_rule(2, f"the datasets at {path!r} share one index despite their storage_options")
-    return f"shards-{_hash_value(key + _list_versioned_keys(files))}.index"
+    return f"shards-{_hash_value(key + _list_versioned_keys(format_name, files))}.index"
 
 
 def get_list_key(format_name: str, files: ShardFiles) -> str:
     """Return the name of the launch's file list. Machines may differ in their working directory."""
     path = files.get_path("").removeprefix(INITIAL_DIRECTORY)
     key = [_get_definition(format_name, files), path, get_sampler_version()]
-    return _hash_value(key + _list_versioned_keys(files))
+    return _hash_value(key + _list_versioned_keys(format_name, files))
 
 
-def _list_versioned_keys(files: ShardFiles) -> list[object]:
-    """Later versions of the input rules have the file lists and indexes of version 2."""
-    return [2, files.describe_store()] if get_rules_version() > 1 else []
+def _list_versioned_keys(format_name: str, files: ShardFiles) -> list[object]:
+    """Start with the last version of the input rules that has changed the file list or index."""
+    version = 6 if format_name == "tar" and get_rules_version() >= 6 else 2
+    return [version, files.describe_store()] if get_rules_version() > 1 else []
 
 
 def _get_definition(format_name: str, files: ShardFiles) -> str:

@@ -5,7 +5,6 @@ import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -13,6 +12,7 @@ import xxhash
 
 from stepmark.data.files.file_reader import FileReader
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
+from stepmark.data.index.cache_writes import write_cache
 from stepmark.data.index.shard_index import BlockRule, Shard, load_shard, save_shard
 
 _SCAN_MEMORY_BYTES = 288 * 2**20
@@ -71,8 +71,7 @@ class Scanner(msgspec.Struct, frozen=True):
 
     def discard_results(self, files: list[ShardFile]) -> None:
         for file in files:
-            with suppress(OSError):
-                (self.directory / self._get_result_name(file)).unlink()
+            write_cache((self.directory / self._get_result_name(file)).unlink)
 
     def _choose_thread_count(self, files: list[ShardFile]) -> int:
         if not self.files.is_remote:

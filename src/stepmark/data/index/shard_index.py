@@ -4,6 +4,7 @@ import logging
 import struct
 import uuid
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from stepmark.data.files.shard_files import ShardFile
+from stepmark.data.index.cache_writes import write_cache
 from stepmark.data.layout import IntArray, compute_starts, divide_up
 
 BLOCK_DTYPE = np.dtype(
@@ -203,6 +205,10 @@ def load_changes(cache_directory: Path, fingerprint: str = "") -> str:
 
 
 def _replace_cache_file(path: Path, chunks: list[bytes], log_level: int = logging.WARNING) -> None:
+    write_cache(partial(_replace_file, path, chunks, log_level))
+
+
+def _replace_file(path: Path, chunks: list[bytes], log_level: int) -> None:
     """Replace path atomically. The cache is disposable, so a failure is only logged."""
     temporary_path = path.with_suffix(f".{uuid.uuid4().hex}.tmp")
     try:

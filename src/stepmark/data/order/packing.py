@@ -5,6 +5,7 @@ a resume tokenizes that one again, and a checkpoint holds no tokens.
 """
 
 import copy
+import logging
 import math
 import threading
 from array import array
@@ -34,6 +35,9 @@ from stepmark.errors import DataError, MismatchError, UsageError
 
 _READ_DOCUMENTS = 64
 _MIN_EMPTY_DOCUMENTS = 1000
+_UNLIMITED_EPOCH = 2**62
+
+logger = logging.getLogger(__name__)
 
 
 class PackedSource(RecordSource):
@@ -128,6 +132,7 @@ class PackedStream(RecordStream):
         self._records = records
         self._cancelled = cancelled
         self._buffer = array("q")
+        self._has_no_tokens = False
         self._fill_buffer(1)
         has_read_document = self._document_position > cursor.get("document", 0)
         if cursor.get("digest") and has_read_document and self.get_cursor() != cursor:
@@ -146,6 +151,8 @@ class PackedStream(RecordStream):
         self._fill_buffer(self._dataset.sequence_length)
 
     def get_epoch(self) -> int:
+        if self._has_no_tokens and not self._documents:
+            return _UNLIMITED_EPOCH  # It must not hold back the epoch of the other streams.
         position = self._documents[0].position if self._documents else self._document_position
         return self._epochs.get_epoch(position * self._stream_count + self._stream)
 
@@ -208,10 +215,25 @@ class PackedStream(RecordStream):
                 empty_count % _MIN_EMPTY_DOCUMENTS == 0
                 and empty_count > 2 * self._source.find_end(1)
             ):
-                raise DataError(
-                    f"tokenize returned no tokens for {empty_count} consecutive records"
-                )
+                self._end_stream(empty_count)
+                return
             self._document_position += 1
+
+    def _end_stream(self, empty_count: int) -> None:
+        """Without a shuffle, a stream may get the same few documents in every epoch."""
+        settings = self._source.settings
+        if self._stream_count == 1 or settings.seed is not None:
+            raise DataError(f"tokenize returned no tokens for {empty_count} consecutive records")
+        cause = (
+            f"with shuffle=False, stream {self._stream} of {self._stream_count} gets only "
+            "documents without tokens"
+        )
+        if settings.share != 1:
+            raise DataError(f"{cause}, and a mix needs its sequences; remove them, or shuffle")
+        logger.warning("%s, so the batches lack its sequences", cause)
+        # A resume then reads the same empty documents again, and gets the same cursor.
+        self._document_position -= empty_count - 1
+        self._records, self._has_no_tokens = iter(()), True
 
     def _tokenize_record(self, record_id: int, record: Any) -> "array[int]":
         if record_id < 0:  # The record was skipped.
