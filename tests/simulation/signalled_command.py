@@ -53,6 +53,8 @@ class SignalledCommand(Process):
 
     def _poll_status(self) -> JobStatus | None:
         cluster, network = self._cluster, self._cluster.network
+        if relayed := fetch_relayed_status(cluster, self.host):
+            return notice.choose_status(None, relayed)
         nodes = [
             node
             for node in cluster.list_nodes("coordinator")

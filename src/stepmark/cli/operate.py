@@ -284,7 +284,7 @@ def _repeat_until(
         try:
             status, reply_time = job.get_status([update_command(command)]), time.monotonic()
         except StepmarkError as error:
-            if time.monotonic() - reply_time > FAILOVER_SECONDS:
+            if time.monotonic() - reply_time > job.get_failover_seconds(FAILOVER_SECONDS):
                 message = f"{command.action} was delivered and may have taken effect, but {error}"
                 raise StepmarkError(message) from error
     return status

@@ -3,6 +3,7 @@
 import functools
 import inspect
 import math
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
@@ -26,6 +27,7 @@ DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
 MAX_INTEGER = 2**64 - 1
 """No message holds a larger one."""
+MAX_TIMEOUT_SECONDS = 1e6
 DEFAULTS = JobConfig()
 AcceptLostOutput = Annotated[
     bool, Option("--accept-lost-output", help="Omit lost output, with a warning for each gap.")
@@ -65,6 +67,11 @@ def check_positive(value: float | None) -> float | None:
     if value is not None and not 0 < value < math.inf:
         raise typer.BadParameter(f"{value} is not a positive number")
     return value
+
+
+def limit_seconds(seconds: float) -> float:
+    """A longer timeout is as good as none, and overflows those of the kernel and of Python."""
+    return min(seconds, MAX_TIMEOUT_SECONDS)
 
 
 def create_positive_option(description: str, panel: str | None = None) -> Any:
@@ -274,7 +281,7 @@ def create_job_config(
         snapshot_buffers=snapshot_buffers,
         seconds_between_failures=seconds_between_failures,
         keep_checkpoints=keep_checkpoints,
-        failure_timeout=failure_timeout,
+        failure_timeout=limit_seconds(failure_timeout),
         step_timeout=step_timeout,
         restart_limit=restart_limit,
         allowed_changes=tuple(allow_change or ()),
@@ -290,7 +297,7 @@ def create_job_config(
         parity_fragments=parity_fragments,
         upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,
         background_copy=background_copy,
-        scrub_seconds=scrub_seconds,
+        scrub_seconds=min(scrub_seconds, threading.TIMEOUT_MAX / 2),
     )
 
 

@@ -307,6 +307,19 @@ class CoordinatorMachine:
     def is_probe_confirmed(self, probe: int) -> bool:
         return self.proposer.is_probe_confirmed(probe, self.registry.get_acceptors())
 
+    def may_confirm_probe(self, now: float) -> bool:
+        return self._has_quorum(now)
+
+    def hears_leader(self, now: float) -> bool:
+        """Whether another coordinator of this job has recently reported a quorum."""
+        registry = self.registry
+        return any(
+            report.has_quorum
+            and report.job_id == registry.job_id
+            and registry.get_silence_seconds(now, key) < self.context.config.failure_timeout / 2
+            for key, report in registry.coordinators.items()
+        )
+
     def _create_status(self, now: float, include_nodes: bool) -> JobStatus:
         self.observe_clock(now)
         context, campaign, final_record = self.context, self._campaign, self._find_final_record()

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -25,6 +26,7 @@ from stepmark.protocol.control import (
     CoordinatorList,
     CoordinatorReport,
     JobStatus,
+    RecordReply,
     RecordRequest,
     StatusRequest,
 )
@@ -41,11 +43,6 @@ MIN_GAP_SECONDS = 1e-6
 TICK_SECONDS = 0.1
 TICK_INTERVAL_FACTOR = 4
 """The wait for a tick that no message has called for, as a multiple of the last one's duration."""
-PROBE_TIMEOUT_SECONDS = 0.8
-"""Below the time for which a command waits for the leader once a standby has answered."""
-PROBE_SECONDS_PER_WORKER = 200e-6
-MAX_PROBE_TIMEOUT_SECONDS = 2.4
-"""A large job's ticks are longer. Its commands use --join, and so wait 3 s for the leader."""
 READ_BATCH_SECONDS = 0.02
 READ_BATCH_MINIMUM_WORKERS = 64
 GC_THRESHOLDS = (500_000, 2, 2)
@@ -54,6 +51,7 @@ OWNER_TIMEOUT_SECONDS = 60.0
 """A later answer of the archive's store is ignored, because it could stop a job in mid-run."""
 Request = MachineReport | StorageReply | CoordinatorReport | Command | StatusRequest | RecordRequest
 _DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+ReplyT = TypeVar("ReplyT", JobStatus, RecordReply)
 logger = logging.getLogger(__name__)
 
 
@@ -128,7 +126,8 @@ class CoordinatorNode:
         if self._config.job.target and (url := self._config.job.archive_destination):
             loop = asyncio.get_running_loop()
             threading.Thread(target=self._read_archive_owner, args=(url, loop), daemon=True).start()
-        await serve_channels(listener, self._config.credentials, self._serve_channel, self._tasks)
+        credentials, timeout = self._config.credentials, self._config.job.failure_timeout
+        await serve_channels(listener, credentials, self._serve_channel, self._tasks, timeout)
         self._tasks.create_task(self._send_heartbeats())
         if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
             self._tasks.create_task(self._batch_reads())
@@ -247,7 +246,8 @@ class CoordinatorNode:
     def _get_polled_status(self, now: float) -> JobStatus:
         """A status takes linear time, and every launcher polls. A pause expires the cached one."""
         if self._polled_status is None or now > self._status_deadline:
-            self._polled_status = self._machine.get_status(now, include_nodes=False)
+            status = self._machine.get_status(now, include_nodes=False)
+            self._polled_status = self._add_wait_advice(now, status)
             self._status_deadline = now + self._config.job.heartbeat_seconds / 2
         return self._polled_status
 
@@ -257,9 +257,9 @@ class CoordinatorNode:
         """The reply claims a quorum only if one has answered since the request."""
         is_confirmed, now = await self._confirm_quorum(), time.monotonic()
         reply = (
-            self._machine.get_status(now, include_nodes=True)
+            self._add_wait_advice(now, self._machine.get_status(now, include_nodes=True))
             if isinstance(request, StatusRequest)
-            else self._machine.get_record(now)
+            else self._add_wait_advice(now, self._machine.get_record(now))
         )
         channel.send(msgspec.structs.replace(reply, has_quorum=reply.has_quorum and is_confirmed))
 
@@ -267,13 +267,22 @@ class CoordinatorNode:
         if (probe := self._machine.start_probe(time.monotonic())) is None:
             return False
         self._wake.set()
-        timeout = max(PROBE_TIMEOUT_SECONDS, PROBE_SECONDS_PER_WORKER * self._config.job.workers)
         with suppress(TimeoutError):
-            async with asyncio.timeout(min(timeout, MAX_PROBE_TIMEOUT_SECONDS)):
+            async with asyncio.timeout(self._config.job.failure_timeout):
                 while not self._machine.is_probe_confirmed(probe):
+                    if not self._machine.may_confirm_probe(time.monotonic()):
+                        return False
                     await self._tick_ended.wait()
                 return True
         return False
+
+    def _add_wait_advice(self, now: float, reply: ReplyT) -> ReplyT:
+        """A command has no --failure-timeout, and cannot tell a slow leader from a lost one."""
+        return msgspec.structs.replace(
+            reply,
+            hears_leader=self._machine.hears_leader(now),
+            failure_timeout=self._config.job.failure_timeout,
+        )
 
     async def _serve_channel(self, channel: Channel) -> None:
         machine = self._machine
@@ -293,7 +302,7 @@ class CoordinatorNode:
                 if process_id is None and isinstance(message, CoordinatorReport):
                     process_id = message.info.process_id
                     self._peer_channels[process_id] = channel
-                # Each signalled launcher sends its notice with every poll. Only a tick applies it.
+                # A signalled launcher repeats its notice, and only a tick applies it.
                 if isinstance(message, Command) and not message.is_forced:
                     self._polled_status = None
                 if machine.handle_message(now, message):

@@ -17,6 +17,7 @@ from stepmark.quorum.record import ControlRecord, Drain
 MAX_CLIENT_IDS = 32
 DRAIN_EXPIRY_SECONDS = 60.0
 """The drain of a launcher that is gone is dropped after this long, when a new request arrives."""
+DISCARD_INTERVAL_SECONDS = 1.0
 
 
 class _Request(NamedTuple):
@@ -40,6 +41,7 @@ class Operations:
         """Those of _receive_times that the last leader with a quorum had."""
         self._first_times: dict[_Request, float] = {}
         """When each request first arrived."""
+        self._discard_time = -math.inf
 
     @property
     def stop_requested(self) -> bool:
@@ -114,7 +116,9 @@ class Operations:
 
     def _discard_obsolete_requests(self, now: float) -> None:
         """The record keeps the drains that matter, and a signalled launcher repeats its own."""
-        deadline = now - DRAIN_EXPIRY_SECONDS
+        if now < self._discard_time:  # It takes linear time, and all machines may get a notice.
+            return
+        self._discard_time, deadline = now + DISCARD_INTERVAL_SECONDS, now - DRAIN_EXPIRY_SECONDS
         if old := [r for r in self._list_requests("drain") if self._first_times[r] < deadline]:
             live = {info.launch_id for info in self._list_processes()}
             for request in old:

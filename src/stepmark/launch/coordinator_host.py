@@ -20,7 +20,7 @@ from stepmark.launch.supervisor import Supervisor
 from stepmark.protocol.address_file import write_addresses
 from stepmark.protocol.control import JobStatus, Referral, StatusRequest
 from stepmark.reader.run_directory import read_stored_vote
-from stepmark.transport.name_groups import is_same_host, list_group_members
+from stepmark.transport.name_groups import is_same_host, list_group_members, resolve_host
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import Address, receive_message, send_message
 
@@ -55,6 +55,7 @@ class CoordinatorHost:
         self._last_status: JobStatus | None = None
         self._server: ReferralServer | None = None
         self._may_create = config.job.create
+        self._unresolved_entries = set(plan.unresolved_entries)
         self._is_closed = threading.Event()
         self._publish_addresses()
         threading.Thread(target=self._search_periodically, daemon=True).start()
@@ -79,12 +80,16 @@ class CoordinatorHost:
             plan.nodes.remove(running.pop())
         if should_run and not running:
             self._close_server()
-            config = replace(self._config, job=replace(plan.job, create=False), job_id=job_id)
+            may_create = self._may_create and self._config.join_index is not None and not job_id
+            config = replace(self._config, job=replace(plan.job, create=may_create), job_id=job_id)
+            plan.coordinator = self._config
             plan.nodes.append(remove_target(config) if has_ended else config)
             supervisor.add_node(plan.nodes[-1])
         elif not (should_run or self._server):
             descriptor = self._config.listener_descriptor
-            self._server = ReferralServer(descriptor, plan.credentials, self._answer_request)
+            self._server = ReferralServer(
+                descriptor, plan.credentials, self._answer_request, plan.job.failure_timeout
+            )
 
     def close(self) -> None:
         with self._lock:  # The plan then closes the address file.
@@ -104,7 +109,8 @@ class CoordinatorHost:
 
     def _answer_request(self, request: StatusRequest) -> Referral | None:
         with self._lock:
-            return self._succession.answer_request(time.monotonic(), request)
+            referral = self._succession.answer_request(time.monotonic(), request)
+        return referral and replace(referral, failure_timeout=self._plan.job.failure_timeout)
 
     def _publish_addresses(self) -> None:
         addresses, descriptor = self._succession.list_coordinators(), self._config.address_file
@@ -164,7 +170,14 @@ class CoordinatorHost:
             self._succession.observe_group(entry, members)
         # The first machine of a group is its name's only address at first.
         if members and config.join_index == config.coordinators.index(entry):
-            self._may_create &= is_same_host(entry, config.address)
+            self._may_create &= is_same_host(entry, config.address, self._plan.bind_host)
+        if entry in self._unresolved_entries and resolve_host(entry[0]):
+            self._unresolved_entries.discard(entry)
+            if is_same_host(entry, config.address, self._plan.bind_host):
+                self._unresolved_entries.clear()
+                with self._lock:
+                    self._config = replace(config, join_index=config.coordinators.index(entry))
+                    self._succession.mark_listed()
 
     def _query_machine(self, target: Address) -> None:
         if target in self._plan.other_entries and (members := list_group_members(target)):

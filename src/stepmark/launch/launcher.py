@@ -84,7 +84,13 @@ class _StatusPoller:
         """In the last poll, no coordinator had a quorum or a final state, and none was silent."""
         self.commands: Sequence[Command] = ()
         self.include_nodes = False
-        self.client = ControlClient(plan.coordinators, plan.credentials, job_id=plan.job_id)
+        self.client = ControlClient(
+            plan.coordinators,
+            plan.credentials,
+            job_id=plan.job_id,
+            failure_timeout=plan.job.failure_timeout,
+            may_wait=self._may_wait_for_leader,
+        )
         self.host = CoordinatorHost(plan) if plan.machine else None
         self._credentials = plan.credentials
         self._interval, job = POLL_SECONDS, plan.job
@@ -118,13 +124,20 @@ class _StatusPoller:
         """Poll now, with a separate client, because the thread may be using self.client."""
         addresses, job_id = list(self.client.get_addresses()), self.client.job_id
         client = ControlClient(
-            addresses, self._credentials, LAST_POLL_TIMEOUT_SECONDS, job_id=job_id
+            addresses,
+            self._credentials,
+            LAST_POLL_TIMEOUT_SECONDS,
+            job_id=job_id,
+            may_wait=lambda: False,
         )
         with closing(client):
             return client.get_status(include_nodes=False)
 
     def _poll_status(self) -> None:
-        """The coordinators are asked only while the relay has had no status for one interval."""
+        """The coordinators are asked only while the relay has had no status for one interval.
+
+        That holds after SIGTERM too, which all machines may get at once.
+        """
         client, reply_time = self.client, time.monotonic()
         while True:
             # The leader sends a running job's status at most once in a heartbeat.
@@ -135,18 +148,16 @@ class _StatusPoller:
             self._poll_request.clear()
             if self._is_closed:
                 break
-            is_direct = self.include_nodes or self.commands
             was_silent = client.has_silent_coordinator()  # Its late reply may pass unnoticed.
-            if (status := self._fetch_relayed_status()) and not is_direct:
+            if (status := self._fetch_relayed_status()) and not self.include_nodes:
                 client.accept_status(status)
             elif not is_requested and time.monotonic() - reply_time < self._interval:
                 continue
             elif self.include_nodes:
                 status = client.get_status(True, self.commands)
             else:
-                status = (
-                    client.get_status(False, self.commands) if is_direct else client.poll_status()
-                )
+                commands = self.commands
+                status = client.get_status(False, commands) if commands else client.poll_status()
                 status = choose_status(status, self._fetch_relayed_status())
             reply_time = time.monotonic()
             is_present = bool(status and (status.has_quorum or status.state in FINAL_STATES))
@@ -160,6 +171,12 @@ class _StatusPoller:
         client.close()
         if self._relay:
             self._relay.close()
+
+    def _may_wait_for_leader(self) -> bool:
+        """Not if the poll lacks a new command, or if the relay has the leader's status."""
+        if self._poll_request.is_set():
+            return False
+        return self._fetch_relayed_status() is None or self.include_nodes
 
     def _fetch_relayed_status(self) -> JobStatus | None:
         """It also hands the relay the notice, which then reaches a new leader with the reports."""
@@ -325,6 +342,7 @@ def _wait_for_end(
                 raise UsageError(error)
             if time.monotonic() - reply_time > plan.job.failure_timeout:
                 message = poller.client.job_error or error or "no coordinator answers"
+                message += poller.client.describe_local_errors()
                 silent = JobStatus(state="waiting", message=message)
                 observer.show_status(retain_progress(shown, silent))
             continue
@@ -460,11 +478,11 @@ def _wait_for_other_machines(
 
     The machines of a new launch do not count: they wait for this coordinator's exit.
     """
-    poller.include_nodes = True
+    poller.include_nodes = any(node.role == "coordinator" for node in plan.nodes)
     deadline = time.monotonic() + LINGER_SECONDS
     # `stepmark stop` must see the result, and one of its polls may be waiting for a silent leader.
     earliest_exit = time.monotonic() + (TIMEOUT_SECONDS + 1 if final.state == "stopped" else 0)
-    while any(node.role == "coordinator" for node in plan.nodes) and time.monotonic() < deadline:
+    while poller.include_nodes and time.monotonic() < deadline:
         nodes, ended_ids = poller.status.nodes if poller.status else (), final.superseded_launch_ids
         remaining = {node.role for node in nodes if not ended_ids or node.launch_id in ended_ids}
         if nodes and roles.isdisjoint(remaining) and time.monotonic() >= earliest_exit:

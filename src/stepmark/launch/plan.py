@@ -55,7 +55,7 @@ from stepmark.storage.warning_log import WarningLog
 from stepmark.system_calls import create_memory_file
 from stepmark.transport.admission import accept_connections
 from stepmark.transport.handshake import Credentials, TlsFiles
-from stepmark.transport.name_groups import is_same_host, list_group_members
+from stepmark.transport.name_groups import is_same_host, list_group_members, resolve_host
 from stepmark.transport.sockets import Address, create_listener
 from stepmark.transport.tokens import check_token_strength, read_secret
 
@@ -93,6 +93,8 @@ class LaunchPlan:
     """Of a `node` command. `nodes` has it only while it runs."""
     other_entries: tuple[Address, ...] = ()
     """Of --join, after `coordinators`."""
+    unresolved_entries: tuple[Address, ...] = ()
+    """Those of `coordinators` that have no address yet, and may name this machine."""
     relay: RelayEndpoint | None = None
     previous_launch_info: bytes | None = None
     """The content of LAUNCH_NAME before this plan replaced it."""
@@ -294,8 +296,7 @@ def plan_machine(
     if job.create:
         _check_branch_archive(job)
     host, port = options.host, options.port
-    indexes = (i for i, entry in enumerate(options.join) if is_same_host(entry, (host, port)))
-    join_index = next(indexes, None)
+    join_index, unresolved_entries = _find_join_index(options)
     if job.create and join_index is None and list_group_members(options.join[0]):
         logger.warning(
             "this machine can only join a job that exists: %s has several addresses, and a new "
@@ -304,6 +305,7 @@ def plan_machine(
         )
     plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources)
     plan.job_id, plan.bind_host = job_id, options.bind_host
+    plan.unresolved_entries = unresolved_entries
     plan.failure_domains = _merge_failure_domains(run_dir, options)
     register_failure_domain(resources, options.credentials, host, plan.failure_domains.get(host))
 
@@ -338,6 +340,19 @@ def plan_machine(
     plan.coordinator, plan.other_entries = plan.nodes[0], options.other_entries
     del plan.nodes[:host_index]
     return plan
+
+
+def _find_join_index(options: MachineOptions) -> tuple[int | None, tuple[Address, ...]]:
+    """Return this machine's index in options.join, or None and the entries without an address."""
+    address, unresolved_entries = (options.host, options.port), []
+    if address in options.join:
+        return options.join.index(address), ()
+    for index, entry in enumerate(options.join):
+        if entry[1] == options.port and not resolve_host(entry[0]):
+            unresolved_entries.append(entry)
+        elif is_same_host(entry, address, options.bind_host):
+            return index, ()
+    return None, tuple(unresolved_entries)
 
 
 def _wait_for_previous_launcher(run_dir: Path) -> None:

@@ -31,7 +31,9 @@ class ReferralServer:
         listener_descriptor: int,
         credentials: Credentials,
         answer_request: Callable[[StatusRequest], Referral | None],
+        failure_timeout: float = 0.0,
     ) -> None:
+        self._failure_timeout = failure_timeout
         self._credentials = credentials
         self._answer_request = answer_request
         self._end: Future[None] = Future()
@@ -49,7 +51,9 @@ class ReferralServer:
         try:
             async with (
                 asyncio.TaskGroup() as tasks,
-                await serve_channels(listener, self._credentials, self._serve_channel, tasks),
+                await serve_channels(
+                    listener, self._credentials, self._serve_channel, tasks, self._failure_timeout
+                ),
             ):
                 await asyncio.wrap_future(self._end)
                 raise _Shutdown

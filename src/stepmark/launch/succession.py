@@ -13,7 +13,7 @@ import math
 import random
 from collections.abc import Iterable, Sequence
 
-from stepmark.protocol.config import JobConfig
+from stepmark.protocol.config import JobConfig, digest_join_list
 from stepmark.protocol.control import JobStatus, Referral, StatusRequest
 from stepmark.quorum.record import ControlRecord
 from stepmark.transport.sockets import Address
@@ -47,6 +47,7 @@ class Succession:
         self._address = address
         self._is_listed = is_listed
         self._listed_entries = listed_entries
+        self._join_digest = digest_join_list(listed_entries)
         self._entries = list(other_entries)
         self._groups: dict[Address, list[Address]] = {}
         self._timeout = config.failure_timeout
@@ -55,6 +56,8 @@ class Succession:
         self._coordinators: set[Address] = set()
         """The last leader's, and all that were reported since."""
         self._live_times: dict[Address, float] = {}
+        self._foreign_coordinators: dict[Address, tuple[int, float]] = {}
+        """While job_id is 0: the job and the last request's time of those with another --join."""
         self._successors: Sequence[Address] = ()
         self._turn: int | None = None
         """None unless this machine's disk holds a vote."""
@@ -76,6 +79,10 @@ class Succession:
         self.job_id = self.job_id or record.job_id
         if not self._successors:
             self._successors = [*coordinators.appointed, *coordinators.successors.values()]
+
+    def mark_listed(self) -> None:
+        """An entry of --join that had no address at the start names this machine."""
+        self._is_listed = self.runs_coordinator = True
 
     def observe_group(self, entry: Address, members: list[Address]) -> None:
         """members are the addresses of a DNS name in --join that has several."""
@@ -112,18 +119,29 @@ class Succession:
             self._coordinators.update(reply.coordinators)
 
     def create_request(self) -> StatusRequest:
-        return StatusRequest(False, self.job_id, self._address, self.runs_coordinator)
+        return StatusRequest(
+            False, self.job_id, self._address, self.runs_coordinator, self._join_digest
+        )
 
     def answer_request(self, now: float, request: StatusRequest) -> Referral | None:
         """Return None for this machine's own request, which a DNS name may lead back here."""
         if request.sender == self._address:
             return None
-        if request.sender and request.job_id == self.job_id != 0:
+        # An empty machine joins only the job of its own --join, but introduces any job's machines.
+        own_job_id = self.job_id or (request.join_digest == self._join_digest and request.job_id)
+        if request.sender and request.job_id == own_job_id != 0:
             self._peer_time = now
             if request.runs_coordinator and self.is_searching(now):
                 self._add_new_coordinators(now, [request.sender])
                 self._live_times[request.sender] = now
+        elif request.sender and request.job_id and request.runs_coordinator and not self.job_id:
+            self._foreign_coordinators[request.sender] = request.job_id, now
         live = {key for key, time in self._live_times.items() if now - time <= self._timeout}
+        live.update(
+            key
+            for key, (job_id, time) in self._foreign_coordinators.items()
+            if job_id == request.job_id and now - time <= self._timeout
+        )
         return Referral(tuple(sorted(live - {self._address})), self.job_id)
 
     def advance_search(self, now: float) -> set[Address]:

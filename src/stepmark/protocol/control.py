@@ -54,7 +54,9 @@ class Referral(Struct, frozen=True, tag=True, tag_field="kind"):
     """Answers a StatusRequest or a RecordRequest on a machine that runs no coordinator."""
 
     coordinators: tuple[Address, ...]
+    """Those that were live within failure_timeout."""
     job_id: int = 0
+    failure_timeout: float = 0.0
 
 
 class NodeStatus(Struct, frozen=True):
@@ -186,6 +188,9 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     record_sequence: int = 0
     is_leader: bool = False
     has_quorum: bool = False
+    hears_leader: bool = False
+    """Another coordinator has recently reported a quorum, so its reply is worth waiting for."""
+    failure_timeout: float = 0.0
     has_readers: bool = False
     draining: tuple[str, ...] = ()
     drained: tuple[str, ...] = ()
@@ -271,7 +276,8 @@ class StatusRequest(Struct, frozen=True, tag=True):
     job_id: int = 0
     sender: Address | None = None
     runs_coordinator: bool = False
-    """These three describe a launcher that searches for a coordinator."""
+    join_digest: int = 0
+    """These four describe a launcher that searches for a coordinator."""
 
 
 class Command(Struct, frozen=True, tag=True):
@@ -319,3 +325,5 @@ class RecordReply(Struct, frozen=True, tag=True, tag_field="kind"):
     """Unlike the record's, it extends to the present."""
     job_id: int = 0
     join_digest: int = 0
+    hears_leader: bool = False
+    failure_timeout: float = 0.0

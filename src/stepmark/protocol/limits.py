@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from stepmark.transport.sockets import describe_descriptor_limit
+
 
 def describe_limit(error: BaseException) -> str:
     """Return a suffix for error's message. It is empty if no limit of this process explains it."""
@@ -21,7 +23,7 @@ def describe_limit(error: BaseException) -> str:
             f"; RLIMIT_AS (ulimit -v) limits this process to {limit} bytes of address space, "
             f"of which {mapped_bytes} are in use"
         )
-    return ""
+    return describe_descriptor_limit(error)
 
 
 @contextmanager

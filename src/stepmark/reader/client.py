@@ -6,7 +6,7 @@ import ssl
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -24,16 +24,21 @@ from stepmark.protocol.control import (
 from stepmark.transport.handshake import AuthenticationError, Credentials
 from stepmark.transport.name_groups import list_group_members
 from stepmark.transport.pool import ConnectionPool
-from stepmark.transport.sockets import Address, receive_message, send_message
+from stepmark.transport.sockets import Address, describe_local_error, receive_message, send_message
 
 GRACE_SECONDS = 0.05
 """After a leader with a quorum has answered, the wait for a newer leader's answer."""
 LEADER_WAIT_SECONDS = 1.0
 """After any other answer, the wait for the leader's, if the caller can detect a stale one."""
 TIMEOUT_SECONDS = 3.0
+"""A request waits longer only for a leader that may be slow, up to the job's failure timeout."""
+REPEAT_SECONDS = 0.25
+"""Meanwhile, the other coordinators are asked this often whether they still hear it."""
 GROUP_SAMPLE_SIZE = 9
 """Of the addresses of one DNS name, each request goes to this many."""
+Reply = JobStatus | RecordReply | Referral
 ReplyT = TypeVar("ReplyT", JobStatus, RecordReply)
+AnyReplyT = TypeVar("AnyReplyT", bound=Reply)
 
 
 class ControlClient:
@@ -45,10 +50,15 @@ class ControlClient:
         leader_wait_seconds: float = LEADER_WAIT_SECONDS,
         job_id: int = 0,
         peers: Iterable[Address] | None = None,
+        failure_timeout: float = 0.0,
+        may_wait: Callable[[], bool] = lambda: True,
+        max_queries_per_address: int = 1,
     ) -> None:
         """A seed may be a coordinator, any other machine of the job, or a DNS name of many.
 
         Unless peers is None, they and the job's successors are asked too while no leader answers.
+        failure_timeout applies until a reply states the job's. The wait for a slow leader ends
+        once may_wait returns False.
         """
         self.job_id = job_id
         """Only this job's replies count. With 0, each request chooses, until a command is sent."""
@@ -65,10 +75,14 @@ class ControlClient:
         self._has_leader = False
         self._timeout_seconds = timeout_seconds
         self._leader_wait_seconds = leader_wait_seconds
+        self._failure_timeout = failure_timeout
+        self._may_wait = may_wait
+        self._max_queries_per_address = max_queries_per_address
         self._pool = ConnectionPool(credentials)
         self._generation = self._generation_job_id = 0
         self._leader_address: Address | None = None
-        self._busy: set[Address] = set()
+        self._running_queries: list[Address] = []
+        self._local_errors: dict[Address, str] = {}
         self._errors: dict[Address, type[OSError] | None] = {}
         """Of the last request to each coordinator."""
 
@@ -137,7 +151,16 @@ class ControlClient:
 
     def has_silent_coordinator(self) -> bool:
         """Whether one has neither answered nor refused its last request."""
-        return bool(self._busy) or TimeoutError in map(self._errors.get, self._addresses)
+        errors = map(self._errors.get, self._addresses)
+        return bool(self._running_queries) or TimeoutError in errors
+
+    def describe_local_errors(self) -> str:
+        """Return a suffix for a message, with a cause of silence that is on this machine."""
+        errors = filter(None, map(self._local_errors.get, sorted(self._addresses)))
+        return next((f" ({error})" for error in errors), "")
+
+    def get_failure_timeout(self) -> float:
+        return self._failure_timeout
 
     def are_credentials_rejected(self) -> bool:
         """Whether every seed rejected the last request. Fewer may be hosts of another job."""
@@ -202,21 +225,23 @@ class ControlClient:
         reply_type: type[ReplyT],
         wait_seconds: float | None = None,
     ) -> list[ReplyT]:
-        """Referrals are followed at once, and their addresses are added to addresses."""
-        results: queue.SimpleQueue[ReplyT | Referral | list[Address] | None] = queue.SimpleQueue()
-        decoder = msgspec.msgpack.Decoder(reply_type | Referral)
+        """Referrals are followed at once, and their addresses are added to addresses.
+
+        With wait_seconds, it does not wait for a slow leader.
+        """
+        results: queue.SimpleQueue[tuple[Address, ReplyT | Referral | list[Address] | None]]
+        results, decoder = queue.SimpleQueue(), msgspec.msgpack.Decoder(reply_type | Referral)
 
         def query_coordinator(address: Address) -> None:
             reply: ReplyT | Referral | None = None
             error_type: type[OSError] | None = None
+            local_error = ""
             try:
                 is_search = address in self._seeds and wait_seconds is None
                 if is_search and (members := list_group_members(address)):
-                    results.put(random.sample(members, min(GROUP_SAMPLE_SIZE, len(members))))
-                with self._pool.borrow_connection(address, self._timeout_seconds) as connection:
-                    for message in messages:
-                        send_message(connection, message)
-                    reply = receive_message(connection, decoder)
+                    sample = random.sample(members, min(GROUP_SAMPLE_SIZE, len(members)))
+                    results.put((address, sample))
+                reply = self._exchange_messages(address, messages, decoder)
                 if (
                     isinstance(reply, reply_type)
                     and reply.has_quorum
@@ -227,40 +252,85 @@ class ControlClient:
                 self.authentication_error = f"coordinator {address[0]}:{address[1]}: {error}"
                 error_type = AuthenticationError
             except OSError as error:
-                error_type = type(error)
+                error_type, local_error = type(error), describe_local_error(error)
             finally:
-                self._errors[address] = error_type
-                self._busy.discard(address)
-                results.put(reply)
+                self._errors[address], self._local_errors[address] = error_type, local_error
+                self._running_queries.remove(address)
+                results.put((address, reply))
 
         def start_queries(targets: set[Address]) -> int:
-            idle = targets - self._busy
+            limit, running = self._max_queries_per_address, self._running_queries
+            idle = [address for address in targets if running.count(address) < limit]
             addresses.update(targets)
-            self._busy.update(idle)
+            running.extend(idle)
             for address in idle:
                 threading.Thread(target=query_coordinator, args=(address,), daemon=True).start()
             return len(idle)
 
-        pending_count = start_queries(addresses)
-        replies: list[ReplyT] = []
+        pending_count, is_late = start_queries(addresses), False
+        replies: dict[Address, ReplyT | Referral | None] = {}
         deadline = last_deadline = time.monotonic() + (wait_seconds or self._timeout_seconds)
-        while pending_count:
+        while True:
+            is_waiting = pending_count or (is_late and addresses - replies.keys())
+            timeout = max(0.0, deadline - time.monotonic()) if is_waiting else 0.0
             try:
-                reply = results.get(timeout=max(0.0, deadline - time.monotonic()))
+                address, reply = results.get(timeout=timeout)
             except queue.Empty:
-                break
+                missing = addresses - replies.keys()
+                answers = {key: reply for key, reply in replies.items() if reply is not None}
+                if wait_seconds or not (missing and self._expects_leader(answers.values())):
+                    return [reply for reply in answers.values() if isinstance(reply, reply_type)]
+                named = self._filter_own_replies(answers.values())
+                targets = missing.union(answers, *(set(r.coordinators) - addresses for r in named))
+                pending_count, is_late = pending_count + start_queries(targets), True
+                deadline = last_deadline = time.monotonic() + REPEAT_SECONDS
+                continue
             if isinstance(reply, list):  # The name's own query is still pending.
-                pending_count += start_queries(set(reply) - addresses)
+                pending_count += 0 if address in replies else start_queries(set(reply) - addresses)
                 continue
             pending_count -= 1
+            replies[address] = reply
             if isinstance(reply, Referral):
                 pending_count += start_queries(set(reply.coordinators) - addresses)
-            elif reply is not None:
-                replies.append(reply)
-                if self.job_id and reply.job_id not in (0, self.job_id):
-                    continue
+            elif reply is not None and self._filter_own_replies([reply]):
                 wait = GRACE_SECONDS if reply.has_quorum else self._leader_wait_seconds
                 deadline = min(deadline, time.monotonic() + wait)
-                if not self.job_id and len({other.job_id for other in replies} - {0}) > 1:
+                job_ids = {r.job_id for r in replies.values() if isinstance(r, reply_type)}
+                if not self.job_id and len(job_ids - {0}) > 1:
                     deadline = last_deadline  # Either job's leader may be yet to answer.
-        return replies
+
+    def _exchange_messages(
+        self,
+        address: Address,
+        messages: Sequence[object],
+        decoder: msgspec.msgpack.Decoder[AnyReplyT],
+    ) -> AnyReplyT:
+        while True:
+            timeout_seconds = max(self._timeout_seconds, self._failure_timeout)
+            try:
+                with self._pool.borrow_connection(address, timeout_seconds) as connection:
+                    for message in messages:
+                        send_message(connection, message)
+                    # The leader may first wait one failure timeout for its quorum.
+                    connection.settimeout(max(timeout_seconds, 2 * self._failure_timeout))
+                    reply = receive_message(connection, decoder)
+            except TimeoutError:
+                if self._failure_timeout <= timeout_seconds:  # A reply may have raised it since.
+                    raise
+            else:
+                if reply.failure_timeout and self._filter_own_replies([reply]):
+                    self._failure_timeout = reply.failure_timeout
+                return reply
+
+    def _filter_own_replies(self, replies: Iterable[Reply]) -> list[Reply]:
+        return [reply for reply in replies if not self.job_id or reply.job_id in (0, self.job_id)]
+
+    def _expects_leader(self, replies: Iterable[Reply]) -> bool:
+        """Whether a coordinator that has yet to answer may lead. Its peers know that best."""
+        own = self._filter_own_replies(replies)
+        if answers := [reply for reply in own if not isinstance(reply, Referral)]:
+            has_leader = any(answer.hears_leader for answer in answers)
+            is_expected = has_leader and not any(answer.has_quorum for answer in answers)
+        else:
+            is_expected = not own or any(referral.coordinators for referral in own)
+        return is_expected and self._may_wait()

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.transfer import TransferError
+from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobState, JobStatus, RecordReply
 from stepmark.protocol.text import join_names
 from stepmark.protocol.timeline_builder import add_failure_history
@@ -51,6 +52,8 @@ from stepmark.transport.sockets import Address
 READ_TIMEOUT_SECONDS = 10.0
 FAILOVER_SECONDS = 30.0
 """Once a coordinator has answered, a command waits this long for its next answer."""
+MAX_PENDING_RENEWALS = 64
+"""For each coordinator. A slow leader's reply may take longer than a lease lasts."""
 MAX_LATE_READ_FAILURES = 5
 """After the timeout, this many failures end a read even if the job keeps committing."""
 WRITE_BACK_TIMEOUT_SECONDS = 2.0
@@ -123,11 +126,18 @@ class Job:
         self._coordinators = coordinators
         # Without the files, only the leader's reply shows that another reply is stale.
         wait_seconds = LEADER_WAIT_SECONDS if local_dir else TIMEOUT_SECONDS
-        self._client = ControlClient(
-            coordinators, credentials, leader_wait_seconds=wait_seconds, job_id=job_id, peers=peers
+        create_client = partial(
+            ControlClient,
+            coordinators,
+            credentials,
+            peers=peers,
+            failure_timeout=JobConfig().failure_timeout,
         )
-        self._renewal_client = ControlClient(
-            coordinators, credentials, leader_wait_seconds=GRACE_SECONDS, peers=peers
+        self._client = create_client(leader_wait_seconds=wait_seconds, job_id=job_id)
+        self._renewal_client = create_client(
+            leader_wait_seconds=GRACE_SECONDS,
+            may_wait=lambda: False,
+            max_queries_per_address=MAX_PENDING_RENEWALS,
         )
         self._renewal_lock = threading.Lock()
         self._client_id = 1 + secrets.randbits(62)
@@ -226,7 +236,8 @@ class Job:
             if self._client.are_coordinators_refusing(excluded=()):
                 return elapsed_seconds - silence_seconds >= FAILOVER_SECONDS
             silence_seconds = elapsed_seconds
-            return elapsed_seconds >= max(timeout_seconds, self._min_timeout_seconds)
+            failover_seconds = self.get_failover_seconds(timeout_seconds)
+            return elapsed_seconds >= max(failover_seconds, self._min_timeout_seconds)
 
         retry = tenacity.Retrying(
             retry=tenacity.retry_if_exception_type(UnreachableError),
@@ -235,6 +246,10 @@ class Job:
             reraise=True,
         )
         return retry(self.get_status)
+
+    def get_failover_seconds(self, minimum_seconds: float = FAILOVER_SECONDS) -> float:
+        """A standby replaces a silent leader only after the job's failure timeout."""
+        return max(minimum_seconds, 2 * self._client.get_failure_timeout())
 
     def get_leader_status(self) -> JobStatus:
         """Like get_status, but never a status whose progress is unknown."""
@@ -429,6 +444,7 @@ class Job:
             raise UnreachableError(error)
         addresses = join_names(f"{host}:{port}" for host, port in self._coordinators)
         release_hint = "" if self._has_answered() else ", or the job runs another Stepmark release"
+        release_hint = self._client.describe_local_errors() or release_hint
         raise UnreachableError(
             f"no coordinator answers at {addresses}{release_hint}; --join needs a live machine "
             "of the job. After a run, `stepmark node` without a target serves the stored job"

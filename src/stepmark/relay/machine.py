@@ -146,6 +146,8 @@ class RelayMachine:
     def handle_poll(self, now: float, poll: LauncherPoll) -> LauncherReply:
         """Return the recent status of the job's newest leader."""
         if poll.notice and not self._notice:
+            for connection in self._connections.values():  # A standby may have muted the relay.
+                connection.is_report_due = True
             self._schedule_report(now)
         self._has_launcher, self._notice = True, poll.notice
         replies = [

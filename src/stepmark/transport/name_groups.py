@@ -3,14 +3,16 @@
 import socket
 from contextlib import suppress
 
+from stepmark.transport.resolver import is_ip_address, resolve_addresses
 from stepmark.transport.sockets import Address
+
+ALL_INTERFACES = "0.0.0.0"
 
 
 def resolve_host(host: str) -> set[str]:
     """Return the IPv4 addresses of host. The name of a machine that is down may have none."""
-    with suppress(OSError, ValueError):
-        entries = socket.getaddrinfo(host, None, socket.AF_INET, socket.SOCK_STREAM)
-        return {str(entry[4][0]) for entry in entries}
+    with suppress(OSError):
+        return set(filter(is_ip_address, resolve_addresses(host)))
     return set()
 
 
@@ -21,9 +23,21 @@ def list_group_members(address: Address) -> list[Address]:
     return [(member, port) for member in members] if len(members) > 1 else []
 
 
-def is_same_host(entry: Address, own_address: Address) -> bool:
-    """Whether entry names own_address and no other machine."""
+def is_same_host(entry: Address, own_address: Address, bind_host: str) -> bool:
+    """Whether entry names no machine but that of own_address, which listens on bind_host."""
     if entry == own_address or entry[1] != own_address[1]:
         return entry == own_address
-    members, own_members = resolve_host(entry[0]), resolve_host(own_address[0])
-    return bool(members) and members <= own_members
+    members = resolve_host(entry[0])
+    if bind_host == ALL_INTERFACES:
+        others = {member for member in members if not _is_local_address(member)}
+    else:
+        others = members - resolve_host(bind_host)
+    return bool(members) and (not others or others <= resolve_host(own_address[0]))
+
+
+def _is_local_address(address: str) -> bool:
+    """The route to an own address has it as its source. A UDP socket's connect sends nothing."""
+    with suppress(OSError), socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.connect((address, 1))
+        return probe.getsockname()[0] in (address, "127.0.0.1")
+    return False

@@ -1,6 +1,9 @@
 """Authenticated blocking sockets, for threads that move bulk data."""
 
+import errno
 import fcntl
+import os
+import resource
 import select
 import socket
 import struct
@@ -15,6 +18,7 @@ from stepmark.transport import handshake
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.records import BATCH_PLAINTEXT_BYTES, MAX_RECORD_BYTES, EncryptedSocket
+from stepmark.transport.resolver import resolve_addresses
 
 Address = tuple[str, Annotated[int, msgspec.Meta(ge=0, le=65535)]]
 KEEPALIVE_SECONDS = 10
@@ -22,6 +26,7 @@ LISTEN_BACKLOG = 4096
 BATCH_TIMEOUT_MILLISECONDS = 100
 """A slower batch is read as it arrives, so that the socket's timeout still measures silence."""
 ResultT = TypeVar("ResultT")
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM, errno.EADDRNOTAVAIL)
 
 
 def create_listener(host: str, port: int) -> socket.socket:
@@ -45,12 +50,34 @@ def check_host(host: str) -> None:
         raise socket.gaierror(f"host {host!r} is not a valid name: {error}") from error
 
 
+def describe_local_error(error: Exception) -> str:
+    """Return the message of an error whose cause is no peer, and otherwise an empty string."""
+    if isinstance(error, socket.gaierror):
+        return str(error)
+    if isinstance(error, OSError) and error.errno in _RESOURCE_ERRORS:
+        return os.strerror(error.errno) + describe_descriptor_limit(error)
+    return ""
+
+
+def describe_descriptor_limit(error: BaseException) -> str:
+    """Return a suffix for error's message. It is empty unless error is EMFILE."""
+    if not (isinstance(error, OSError) and error.errno == errno.EMFILE):
+        return ""
+    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return f"; RLIMIT_NOFILE (ulimit -n) limits each process to {limit} descriptors"
+
+
 def connect(address: Address, credentials: Credentials, timeout_seconds: float) -> socket.socket:
     """Return an authenticated socket whose timeout is timeout_seconds. Raises OSError."""
     check_host(address[0])
-    return _authenticate_socket(
-        socket.create_connection(address, timeout_seconds), credentials, True
-    )
+    *first_hosts, last_host = resolve_addresses(address[0])
+    for host in first_hosts:
+        with suppress(OSError):
+            connection = socket.create_connection((host, address[1]), timeout_seconds)
+            break
+    else:
+        connection = socket.create_connection((last_host, address[1]), timeout_seconds)
+    return _authenticate_socket(connection, credentials, True)
 
 
 def authenticate_client(connection: socket.socket, credentials: Credentials) -> socket.socket:

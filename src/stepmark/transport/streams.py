@@ -6,7 +6,8 @@ import math
 import socket
 import struct
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
-from contextlib import AsyncExitStack, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, ExitStack, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, Generic, cast
 
@@ -19,18 +20,22 @@ from stepmark.transport.framing import MessageT, encode_frame
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.receiver import MessageReceiver
 from stepmark.transport.records import encrypt_records
+from stepmark.transport.resolver import is_ip_address, resolve_addresses
 from stepmark.transport.sockets import (
     Address,
     ResultT,
     check_host,
     configure_socket,
     create_handshake,
+    describe_local_error,
 )
 
 if TYPE_CHECKING:
     from stepmark.transport.noise import Cipher
 
 MAX_QUEUED_BYTES = 8 << 20
+LOGGED_FAILURE_COUNT = 10
+"""With the backoff, that many attempts take about 5 s."""
 CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
 _LAST_ACK_MILLISECONDS = struct.Struct("56xI")
 """tcpi_last_ack_recv in struct tcp_info."""
@@ -46,22 +51,31 @@ class Channel:
         self._sending: Cipher | None = None
         self._receiving: Cipher | None = None
 
-    async def authenticate_peer(self, credentials: Credentials, is_client: bool) -> None:
+    async def authenticate_peer(
+        self, credentials: Credentials, is_client: bool, timeout: float | None
+    ) -> None:
+        """timeout applies to each message of the peer, because a handshake has several."""
         connection = self.writer.get_extra_info("socket")
         configure_socket(connection)
         address = connection.getpeername() if is_client else connection.getsockname()
-        credentials = await self._run_handshake(handshake.compare_modes(credentials, is_client))
+        run_handshake = partial(self._run_handshake, timeout)
+        credentials = await run_handshake(handshake.compare_modes(credentials, is_client))
         if context := credentials.client_context if is_client else credentials.server_context:
-            await self.writer.start_tls(context)
-        if session := await self._run_handshake(create_handshake(credentials, is_client, address)):
+            async with asyncio.timeout(timeout):
+                await self.writer.start_tls(context, ssl_handshake_timeout=timeout)
+        if session := await run_handshake(create_handshake(credentials, is_client, address)):
             self._sending, self._receiving = session
 
-    async def _run_handshake(self, steps: Generator[tuple[bytes, int], bytes, ResultT]) -> ResultT:
+    async def _run_handshake(
+        self, timeout: float | None, steps: Generator[tuple[bytes, int], bytes, ResultT]
+    ) -> ResultT:
         data, size = next(steps)
         try:
             while True:
                 self.writer.write(data)
-                data, size = steps.send(await self._reader.readexactly(size))
+                async with asyncio.timeout(timeout):
+                    received = await self._reader.readexactly(size)
+                data, size = steps.send(received)
         except StopIteration as end:
             return cast(ResultT, end.value)
 
@@ -106,19 +120,40 @@ async def open_channel(
 ) -> Channel:
     """Raises one of CONNECTION_ERRORS. With a timeout of None, the peer may stay silent forever."""
     check_host(address[0])
-    async with asyncio.timeout(timeout):
-        channel = Channel(*await asyncio.open_connection(*address))
-        channel.address = address
-        try:
-            connection = channel.writer.get_extra_info("socket")
-            # After a partition, a new connection is faster than TCP's retransmission backoff.
-            milliseconds = int((timeout or 0) * 1000)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
-            await channel.authenticate_peer(credentials, is_client=True)
-        except BaseException:
-            channel.close()
-            raise
+    *first_hosts, last_host = await _resolve_in_thread(address[0])
+    for host in first_hosts:
+        with suppress(OSError):
+            channel = await _connect_channel(host, address[1], timeout)
+            break
+    else:
+        channel = await _connect_channel(last_host, address[1], timeout)
+    channel.address = address
+    try:
+        connection = channel.writer.get_extra_info("socket")
+        # After a partition, a new connection is faster than TCP's retransmission backoff.
+        milliseconds = int((timeout or 0) * 1000)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
+        await channel.authenticate_peer(credentials, is_client=True, timeout=timeout)
+    except BaseException:
+        channel.close()
+        raise
     return channel
+
+
+async def _resolve_in_thread(host: str) -> list[str]:
+    """Slow lookups would occupy the threads of the event loop's executor."""
+    if is_ip_address(host):
+        return [host]
+    executor = ThreadPoolExecutor(1)
+    try:
+        return await asyncio.wrap_future(executor.submit(resolve_addresses, host))
+    finally:
+        executor.shutdown(wait=False)
+
+
+async def _connect_channel(host: str, port: int, timeout: float | None) -> Channel:
+    async with asyncio.timeout(timeout):
+        return Channel(*await asyncio.open_connection(host, port))
 
 
 async def serve_channels(
@@ -126,49 +161,54 @@ async def serve_channels(
     credentials: Credentials,
     handle: Callable[[Channel], Awaitable[None]],
     tasks: asyncio.TaskGroup,
+    failure_timeout: float = 0.0,
 ) -> AsyncExitStack:
     """Run handle for each authenticated connection, as a member of tasks, until the result closes.
 
     asyncio would only log a handler's exception. In the task group, it ends the node, whose state
-    the handler may have left half updated. Nothing that precedes authentication runs there.
+    the handler may have left half updated. No exception before the authentication does that.
     """
 
-    async def serve_channel(channel: Channel) -> None:
+    async def serve_connection(connection: socket.socket, unregister: Callable[[], None]) -> None:
+        channels: list[Channel] = []
+        protocol = asyncio.StreamReaderProtocol(
+            asyncio.StreamReader(), lambda reader, writer: channels.append(Channel(reader, writer))
+        )
+        timeout = max(handshake.HANDSHAKE_TIMEOUT_SECONDS, failure_timeout)
         try:
-            await handle(channel)
-        finally:
-            channel.close()
-
-    async def authenticate_connection(
-        unregister: Callable[[], None], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        channel = Channel(reader, writer)
-        try:
-            async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT_SECONDS):
-                await channel.authenticate_peer(credentials, is_client=False)
+            await loop.connect_accepted_socket(lambda: protocol, connection)
+            await channels[0].authenticate_peer(credentials, is_client=False, timeout=timeout)
         except CONNECTION_ERRORS as error:
             logger.debug("refused a connection: %r", error)
-            channel.close()
-            return
-        finally:
+        except Exception:
+            logger.exception("a handshake failed")
+        else:
             unregister()
-        if not _start_task(tasks, serve_channel(channel)):
-            channel.close()
+            await handle(channels[0])
+        finally:
+            for channel in channels:
+                channel.close()
 
-    async def open_streams(connection: socket.socket, unregister: Callable[[], None]) -> None:
-        callback = partial(authenticate_connection, unregister)
-        protocol = asyncio.StreamReaderProtocol(asyncio.StreamReader(), callback)
-        with suppress(OSError):
-            await loop.connect_accepted_socket(lambda: protocol, connection)
+    def start_serving(connection: socket.socket) -> None:
+        """A task that is cancelled before its first step runs no `finally` clause."""
+        resources = ExitStack()
+        resources.enter_context(connection)
+        with resources:
+            unregister = limiter.register_connection(connection)
+            resources.callback(unregister)
+            if task := _start_task(tasks, serve_connection(connection, unregister)):
+                close_resources = resources.pop_all().close
+                task.add_done_callback(lambda _: close_resources())
 
     async def accept_connections() -> None:
         """One iteration of the event loop, which may be slow, accepts the whole backlog."""
+        errors = _ErrorLog("cannot accept a connection")
         while True:
-            with suppress(OSError):  # Descriptors have run out, or the peer has left.
+            try:
                 while limiter.make_room():
-                    connection = await _accept_connection(listener)
-                    unregister = limiter.register_connection(connection)
-                    _start_task(tasks, open_streams(connection, unregister))
+                    start_serving(await _accept_connection(listener))
+            except OSError as error:
+                errors.log_error(error)
             await asyncio.sleep(RETRY_SECONDS)
 
     limiter, loop, server = HandshakeLimiter(), asyncio.get_running_loop(), AsyncExitStack()
@@ -207,14 +247,28 @@ def call_in_task_group(
     loop.call_soon_threadsafe(lambda: _start_task(tasks, call_function()))
 
 
-def _start_task(tasks: asyncio.TaskGroup, coroutine: Coroutine[Any, Any, None]) -> bool:
-    """Return False if the task group is shutting down."""
+def _start_task(
+    tasks: asyncio.TaskGroup, coroutine: Coroutine[Any, Any, None]
+) -> asyncio.Task[None] | None:
+    """Return None if the task group is shutting down."""
     try:
-        tasks.create_task(coroutine)
+        return tasks.create_task(coroutine)
     except RuntimeError:
         coroutine.close()
-        return False
-    return True
+        return None
+
+
+class _ErrorLog:
+    """Logs each error of a retry loop once, if its cause is on this machine."""
+
+    def __init__(self, prefix: str) -> None:
+        self._prefix = prefix
+        self._messages: set[str] = set()
+
+    def log_error(self, error: Exception) -> None:
+        if (message := describe_local_error(error)) and message not in self._messages:
+            self._messages.add(message)
+            logger.warning("%s: %s", self._prefix, message)
 
 
 class CoordinatorLinks(Generic[MessageT]):
@@ -258,11 +312,15 @@ class CoordinatorLinks(Generic[MessageT]):
 
     async def _maintain_connection(self, address: Address) -> None:
         failure_count = 0
+        errors = _ErrorLog(f"cannot connect to {address[0]}:{address[1]}")
         while True:
             try:
                 channel = await open_channel(address, self._credentials, self._timeout)
-            except CONNECTION_ERRORS:
+            except CONNECTION_ERRORS as error:
                 failure_count += 1
+                # The name of a machine that is down may have no address.
+                if failure_count >= LOGGED_FAILURE_COUNT and not self._channels:
+                    errors.log_error(error)
             else:
                 failure_count = 0
                 await self._receive_messages(channel)

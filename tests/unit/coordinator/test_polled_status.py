@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from stepmark.coordinator.node import CoordinatorNode
-from stepmark.protocol.control import Command, StatusRequest
+from stepmark.protocol.control import Command, JobStatus, StatusRequest
 
 LAUNCHER_COUNT = 500
 
@@ -17,6 +17,7 @@ def test_only_notices_keep_the_cached_status(is_forced, expected_count):
     node._machine, node._connections, node._wake = Mock(), Mock(), Mock()
     node._config = Mock(job=Mock(heartbeat_seconds=3600.0))
     node._polled_status = None
+    node._machine.get_status.return_value = JobStatus(state="running")
 
     async def dispatch_messages(_decoder, handle_request):
         for index in range(LAUNCHER_COUNT):

@@ -17,16 +17,26 @@ STOPPED = replace(RUNNING, state="stopped", record_sequence=1)
 STANDBY = JobStatus(state="starting")
 
 
-def test_signalled_launcher_hears_the_leader_through_its_relay(monkeypatch):
+def test_signalled_launcher_polls_the_coordinators_only_without_a_relayed_status(monkeypatch):
     for name in ("ControlClient", "RelayClient", "CoordinatorHost"):
         monkeypatch.setattr(launcher, name, MagicMock())
     client, relay = launcher.ControlClient(), launcher.RelayClient()
     client.get_status.return_value, relay.fetch_status.return_value = STANDBY, RUNNING
     with closing(launcher._StatusPoller(MagicMock(job=JobConfig()))) as poller:
-        poller.repeat_command(Command("drain"))
-        wait_until(lambda: client.get_status.call_count > 1, lambda: "no request was sent")
+        poller.repeat_command(notice := Command("drain"))
+        wait_until(lambda: relay.fetch_status.call_count > 3, lambda: "the relay was not polled")
         assert poller.status is RUNNING
-    relay.fetch_status.assert_called_with(client.job_id, client.address_command())
+        assert client.get_status.call_count == client.poll_status.call_count == 0
+        relay.fetch_status.assert_called_with(client.job_id, client.address_command())
+        relay.fetch_status.return_value = None
+        wait_until(lambda: poller.status is STANDBY, lambda: "no request was sent")
+    client.get_status.assert_called_with(False, [notice])
+
+
+def test_machine_without_a_coordinator_asks_for_no_node_list_at_the_end():
+    poller = SimpleNamespace(include_nodes=False)
+    launcher._wait_for_other_machines(MagicMock(nodes=[]), None, poller, STOPPED, {"agent"})
+    assert not poller.include_nodes
 
 
 @pytest.mark.parametrize(

@@ -63,3 +63,14 @@ def test_machine_sends_no_request_while_it_hears_a_leader():
 def test_own_request_through_a_dns_name_gets_no_answer():
     succession = create_succession(job_id=7)
     assert succession.answer_request(0.0, succession.create_request()) is None
+
+
+def test_empty_machine_introduces_the_machines_of_a_job_and_joins_only_that_of_its_join():
+    succession = create_succession(job_id=0)
+    succession.answer_request(1.0, StatusRequest(False, 7, LEADER, True))
+    assert succession.answer_request(1.0, StatusRequest(False, 7, OTHER)) == Referral((LEADER,))
+    assert succession.answer_request(1.0, StatusRequest(False, 8, OTHER)) == Referral(())
+    assert succession.list_coordinators() == []
+    digest = succession.create_request().join_digest
+    succession.answer_request(1.0, StatusRequest(False, 7, LEADER, True, digest))
+    assert succession.list_coordinators() == [LEADER]

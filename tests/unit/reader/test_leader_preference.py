@@ -1,5 +1,6 @@
 """Which reply a client shows when a standby or a deposed leader answers first."""
 
+import socket
 import socketserver
 import threading
 import time
@@ -18,6 +19,7 @@ from stepmark.reader import job as job_module
 from stepmark.reader.job import Job
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import authenticate_client, receive_message, send_message
+from tests.cluster.harness import wait_until
 from tests.records import build_record
 
 CREDENTIALS = Credentials("a token of the unit tests")
@@ -154,3 +156,35 @@ def test_two_equal_jobs_are_refused(start_coordinator, monkeypatch):
         pytest.raises(job_module.UnreachableError, match="two jobs"),
     ):
         job.get_status()
+
+
+@pytest.mark.parametrize("has_standby", [True, False])
+def test_client_waits_for_a_leader_within_the_failure_timeout(start_coordinator, has_standby):
+    coordinators = [start_coordinator(LEADER, delay_seconds=0.5)]
+    if has_standby:  # Only its reply states the failure timeout.
+        standby = replace(STANDBY, hears_leader=True, failure_timeout=60.0)
+        coordinators.append(start_coordinator(standby))
+    addresses = [server.server_address for server in coordinators]
+    options = {"failure_timeout": 0.0 if has_standby else 60.0}
+    with closing(client.ControlClient(addresses, CREDENTIALS, 0.25, 0.01, **options)) as reader:
+        assert reader.get_status() == LEADER
+
+
+def test_wait_for_a_silent_leader_ends_once_no_standby_hears_it(start_coordinator):
+    standby = start_coordinator(replace(STANDBY, hears_leader=True, failure_timeout=3600.0))
+
+    def silence_leader():
+        standby.status = replace(standby.status, hears_leader=False)
+        return True
+
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        addresses = [standby.server_address, silent.getsockname()]
+        reader = client.ControlClient(addresses, CREDENTIALS, 60, 0.01, may_wait=silence_leader)
+        with closing(reader):
+            assert not reader.get_status().hears_leader
+
+
+def test_lease_renewals_do_not_wait_for_the_reply_to_the_previous_one(start_coordinator):
+    leader, standby = start_coordinator(LEADER, delay_seconds=3600), start_coordinator(STANDBY)
+    with open_job(leader, standby) as job:
+        wait_until(lambda: job.renew_leases([]) and leader.request_count > 2, lambda: "no renewal")

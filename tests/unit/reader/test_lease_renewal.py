@@ -30,10 +30,14 @@ def test_renewals_wait_neither_for_a_silent_leader_nor_for_a_poll(monkeypatch):
     def borrow_connection(_pool, address, _timeout_seconds):
         if address == LEADER and is_leader_silent.is_set():
             is_test_over.wait()
-        yield address
+        yield Mock(address=address)
 
-    def send_message(address, message):
-        if address == STANDBY and is_leader_silent.is_set() and isinstance(message, Command):
+    def send_message(connection, message):
+        if (
+            connection.address == STANDBY
+            and is_leader_silent.is_set()
+            and isinstance(message, Command)
+        ):
             standby_commands.put(message)
 
     monkeypatch.setattr(ConnectionPool, "borrow_connection", borrow_connection)
