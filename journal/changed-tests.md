@@ -887,3 +887,11 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 - `test_fingerprint_equals_that_of_release_0_2_0` runs under version 5 of the input rules, because version 6 omits the headers of tar files. Its digests are unchanged.
 - `test_read_of_a_shared_dataset_may_exceed_the_lock_timeout` required a refusal, and now requires the right records. Its read waits ten times the timeout.
 - `test_slow_read_that_waits_for_its_own_thread_has_no_timeout` waits for a real pool without a timeout. Its earlier form, a wait with a timeout, is the test above.
+
+## A slow leader
+
+| Test | Change |
+|---|---|
+| `test_signalled_launcher_hears_the_leader_through_its_relay` | It required direct polls beside the relay's status. `test_signalled_launcher_polls_the_coordinators_only_without_a_relayed_status` forbids them, and keeps its assertions. |
+| The simulator's `SignalledCommand` | Like the launcher, it sends no direct request while the relay has a status. |
+| `test_lease_renewal.py`, `test_polled_status.py` | Their stubs are a connection object and a real status. No assertion has changed. |

@@ -1,5 +1,3 @@
-Status: open
-
 # A launcher prints tracebacks when its machine starts a coordinator
 
 **Found by** the control plane tester, a model.
@@ -15,4 +13,8 @@ with Python 3.11.7. Three of the first six random fault schedules printed it wit
 
 **Elsewhere.** `CoordinatorHost.close` at each launcher's exit.
 
-**Test.** `tests/known_bugs/control/appointment_prints_traceback.py`, an expected failure. No fix has been tried.
+**Fix.** The handshake runs in [the connection's task](relay_stays_on_closed_referral.md), which the task group cancels and awaits.
+
+**Test.** `test_close_during_a_handshake_ends_the_connection_silently`. The script holds.
+
+**Cost.** None.

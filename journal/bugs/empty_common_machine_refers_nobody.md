@@ -1,5 +1,3 @@
-Status: open
-
 # A restart at new addresses hangs if the common live machine of `--join` is empty
 
 **Found by** the control plane tester, a model.
@@ -14,4 +12,9 @@ machine has no job id, so its referrals stay empty.
 
 **Elsewhere.** A new machine as the common entry. A `--no-storage` machine with `--from-archive`, whose job id `plan_machine` resets to 0.
 
-**Test.** `tests/known_bugs/control/empty_common_machine_refers_nobody.py`, an expected failure. No fix has been tried.
+**Fix.** A machine without a job refers each searching machine to the coordinators of that machine's job that have asked it. It follows them itself
+only if their `--join` begins like its own: it may belong to a new job on a host that the searching job has left.
+
+**Test.** `test_empty_machine_introduces_the_machines_of_a_job_and_joins_only_that_of_its_join`. The script holds.
+
+**Cost.** One more field in `StatusRequest`.

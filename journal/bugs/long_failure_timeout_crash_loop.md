@@ -1,5 +1,3 @@
-Status: open
-
 # A very long `--failure-timeout` restarts the nodes without end
 
 **Found by** the tester of guards, a model.
@@ -15,4 +13,9 @@ the option, and the command never exits.
 **Elsewhere.** `--scrub-seconds 1e12` ends each storage node's scrub thread with an `OverflowError` traceback. `--failure-timeout 0.001` did not
 finish 40 steps in 20 s.
 
-**Test.** `tests/known_bugs/guards/long_failure_timeout_crash_loop.py`, an expected failure. No fix has been tried.
+**Fix.** A longer failure timeout counts as 1,000,000 s, so that twice it fits the kernel's timeouts. `--scrub-seconds` is limited to what
+`time.sleep` accepts.
+
+**Test.** `test_long_timeouts_fit_those_of_the_kernel`. The script holds.
+
+**Cost.** A node that is silent for 11 days counts as failed.

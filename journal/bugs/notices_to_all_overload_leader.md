@@ -8,8 +8,15 @@ Status: the cause is removed, but the case has not run again at that size.
 **Cause.** Each signalled launcher polls the coordinators directly, and sends its notice with each poll. Every command discarded the coordinator's cached status, which takes linear time to build.
 A second job on those machines sampled the leader's stack. It spent 16 of the 22 s after the signal in those requests, its ticks were up to 4.7 s apart, and its commit came after 16 s.
 
-**Fix.** A notice keeps the cached status. Only a tick applies a notice, and each tick discards the cache.
+**Fix.** A signalled launcher polls no coordinator while its relay has the leader's status. The relay sends the notice with its reports, and once to a
+standby that has muted it. So a notice to N machines costs the leader no handshake, request or status beyond its usual broadcast. A notice keeps the
+cached status, and new requests start the pass over all requests at most once a second, which was quadratic. At the job's end, only machines with a
+coordinator ask for the list of nodes; all did for a moment.
 
-**Test.** `tests/unit/coordinator/test_polled_status.py`. The simulator has no such cache, and its CPU time costs nothing.
+**Test.** `test_signalled_launcher_polls_the_coordinators_only_without_a_relayed_status` counts the requests, and
+`tests/unit/coordinator/test_notice_work.py` the passes and the standby's reports. `test_polled_status.py` counts the statuses.
 
-**Left.** The 499 handshakes took another 1.1 s, and each poll still encodes and encrypts a reply. The samples cannot tell that time from the status's. The relays already carry both the notice and the status, so the direct polls could go.
+**Cost.** A launcher learns of its release with the next broadcast, which takes up to a quarter of the failure timeout on hundreds of machines.
+
+**Left.** While the leader has no quorum, and so at the job's end, each launcher polls directly, at most twice in a failure timeout on hundreds of
+machines.

@@ -1,5 +1,3 @@
-Status: open
-
 # The first hosts of `--join` do not recognize themselves
 
 **Found by** the tester of assumptions, a model.
@@ -15,4 +13,9 @@ no other rule starts a coordinator.
 
 **Elsewhere.** By reading: `list_group_members` takes a failed lookup for a single host. 0.4.0 has the same comparison.
 
-**Test.** `tests/known_bugs/assumptions/own_name_resolution_blocks_create.py`, an expected failure. No fix has been tried.
+**Fix.** An entry also names the machine if it listens on all of the entry's addresses. An entry without an address is looked up again during the
+search, and then starts the coordinator. The start does not wait for it, because the name of a machine that is down may never resolve.
+
+**Test.** `tests/unit/transport/test_names.py` and `tests/unit/launch/test_host_names.py`. The script holds, also with `--late`.
+
+**Cost.** None.

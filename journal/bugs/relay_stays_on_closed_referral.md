@@ -1,5 +1,3 @@
-Status: open
-
 # After a failover, an appointed coordinator does not hear a healthy machine
 
 **Found by** the control plane tester, a model.
@@ -16,4 +14,8 @@ cancels that task before its first step, so the socket waits for the garbage col
 
 **Elsewhere.** A successor, to which all relays connect at once. See `appointment_prints_traceback.md`.
 
-**Test.** `tests/known_bugs/control/relay_stays_on_closed_referral.py`, an expected failure that passes if it misses the race. No fix has been tried.
+**Fix.** One task owns a connection from its acceptance to its end, and a callback closes the socket also if that task never runs.
+
+**Test.** `test_close_at_the_end_of_a_handshake_ends_the_connection`.
+
+**Cost.** None.

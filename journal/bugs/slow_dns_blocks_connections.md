@@ -1,5 +1,3 @@
-Status: open
-
 # One dead name server keeps machines from connecting
 
 **Found by** the tester of assumptions, a model.
@@ -17,4 +15,10 @@ discards the lookup and starts another. No address is cached.
 asyncio's default executor. `ControlClient._query_coordinators` in `reader/client.py` allows 3 s for two lookups, so `status` and `stop` with names
 should fail too.
 
-**Test.** `tests/known_bugs/assumptions/slow_dns_blocks_connections.py`, an expected failure. No fix has been tried.
+**Fix.** Every connection resolves through `transport/resolver.py`, outside its timeout. Concurrent callers share a lookup. Each connection still
+starts one, so a moved machine is found at once, but uses the previous result after 0.2 s or a temporary error. A failed lookup is named by `status`,
+by the launcher's status line, and by a node that reaches no coordinator.
+
+**Test.** `tests/unit/transport/test_names.py`. The script holds.
+
+**Cost.** A thread for each lookup. With a slow name server, the first connection to a machine that has moved goes to its old address.

@@ -1,5 +1,3 @@
-Status: open
-
 # Readers find "no leader with a quorum" while that leader commits
 
 **Found by** the scale tester, a model.
@@ -16,4 +14,19 @@ standby's message. No option changes these timeouts.
 **Elsewhere.** By reading, `export`, `archive`, `pin`, `rollback` and `metrics` use the same client. The leader's own
 machine gets repairs, which slowed it in the large run.
 
-**Test.** `tests/known_bugs/scale/slow_leader_refuses_readers.py`, an expected failure. No fix has been tried.
+**Fix.** The leader's probe lasts up to one failure timeout, and ends early once no quorum reports. Each reply states the failure timeout, and a
+standby's also whether it hears a leader. While one does, or while nobody has answered, the client waits for its pending queries, each of whose
+messages may take one failure timeout. The handshakes of relays and coordinators have that timeout for each message too. A reader renews its leases
+without waiting for the previous reply.
+
+**Rejected.** A wait of one failure timeout for every silent coordinator: with a long timeout, one host that is switched off would delay each `status`
+without a leader.
+
+**Test.** `tests/unit/reader/test_leader_preference.py`, and the probe in `tests/unit/coordinator/test_notice_work.py`. The script holds, also with
+`--longer`.
+
+**Cost.** If no coordinator answers or refuses, a command fails after 5 s instead of 3, or after up to two failure timeouts if the job has answered it
+before. A command makes about eight round trips, so it is slow while the leader is.
+
+**Left.** A command that reaches only the leader cannot know a longer failure timeout before the first reply, and waits 5 s for each message. The
+launcher's `Succession` and the commands' `ControlClient` still search separately. They share the resolver, the connections' code and the timeout.
