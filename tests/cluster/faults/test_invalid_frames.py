@@ -84,7 +84,7 @@ def test_every_port_refuses_unauthenticated_and_malformed_frames(scenario, nodes
                 connect(node.address, credentials, TIMEOUT_SECONDS)
         for data in [
             HEADER.pack(MAX_FRAME_BYTES + 1, 0),
-            request[:-1] + b"\0",
+            request[:-1] + bytes([request[-1] ^ 1]),
             create_raw_frame(b""),
             create_raw_frame(rng.randbytes(100)),
             create_raw_frame(b"\x81\xa1x" * 100_000),
