@@ -880,8 +880,13 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 
 ## Small values in a step's locals, and comprehensions
 
+| Test | Change | Why it is as strict |
+|---|---|---|
 | `test_late_local_fails_a_further_trial_which_is_repeated_after_the_remedy` | The local is `["2"]` instead of `[2]`. | A list of numbers now resumes exactly. One of text still needs the trial, and the assertions are unchanged. |
 | `test_steps_that_a_comprehension_with_a_call_collects_are_refused`, an expected failure | Replaced by `test_comprehension_whose_result_is_used_is_recognized` and a run on real processes | The refusal has its own message and remedy, so it is not the result of `stop_tracing`. |
+| `test_use_of_a_missing_gradient_is_refused` | Its two cases of `zero_().add_()` moved to `test_reference_to_a_gradient_stays_valid_after_it_is_zeroed`. | They are now exact, and that test asserts the values. |
+| `test_packages_import_only_from_earlier_layers` | `exchange` is one layer below `state`. | Imports still point one way. |
+
 ## Datasets
 
 - `test_fingerprint_equals_that_of_release_0_2_0` runs under version 5 of the input rules, because version 6 omits the headers of tar files. Its digests are unchanged.

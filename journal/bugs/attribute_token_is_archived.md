@@ -30,3 +30,9 @@ omitted text on a machine where it does not exist. `test_secret_in_the_attribute
 
 **Undone.** The second fix refuses every job with such an attribute, although most assign it before they read it. A placeholder that refused only a use
 [gave wrong results](caught_use_of_omitted_text.md). Encrypting the text was rejected by reasoning: an archive resumes without the job's token.
+
+**Encoded text.** A long string that the state holds inside other text, JSON, bytes or a list of codes is saved, because the checkpoint reveals it anyway.
+`test_omitted_text_that_load_state_dict_assigns_is_restored` covers those, and is expected to fail for hexadecimal digits.
+
+**Still refused.** Release 0.5.0 ran a job whose `state_dict` omits such a string or encodes it otherwise, and wrote it to checkpoints and archives, also if it was
+a token. The upgrade step is to return it or to list it.

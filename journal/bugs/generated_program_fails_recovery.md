@@ -28,3 +28,6 @@ remains if a child or another rank writes the file, or without fanotify. It also
 
 **Why an edit before the first run stays open.** A child of the job may have generated the file, and the kernel tells only this process from all
 others. Comparing such a file would refuse each recovery of a job whose child generates it.
+
+**Why a rewrite by a child or another rank stays refused.** It looks like a user's edit. Release 0.5.0 accepted both, so a recovery ran earlier steps with the
+edited file, and exited 0 unless the replay check saw a difference. The upgrade step is to generate the file outside the target's directory.

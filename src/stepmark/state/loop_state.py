@@ -289,9 +289,15 @@ class LoopState:
             return True
         return False
 
+    def end_loop(self) -> None:
+        """Call it after the last snapshot. Later code must not read a missing gradient as None."""
+        guard, self._gradient_guard = self._gradient_guard, None
+        if guard:
+            guard.begin_step()
+
     def check_comprehension(self) -> None:
         """Call it if a comprehension keeps a result of each step."""
-        if self._job.rules_version >= 5 and not self.declarations.covers_name(COMPREHENSION_NAME):
+        if self._job.rules_version >= 6 and not self.declarations.covers_name(COMPREHENSION_NAME):
             raise UsageError(
                 "a comprehension collects a result of each step, and would lack the earlier ones "
                 "after a resume. Iterate in a `for` statement and append to a list in `state`. If "

@@ -237,6 +237,7 @@ class StepLoop(Generic[BatchT]):
                         machine.output.append_metrics(record)
             self._execute_actions(machine.commit_final_checkpoint())
             self._snapshots.final_snapshot = None
+            self._state.end_loop()
             session.set_activity("finishing")
         record_loop_boundary()
         self._source.close()

@@ -168,6 +168,12 @@ def list_module_digests(entry_file: Path) -> list[str]:
 def is_job_module(module_name: str) -> bool:
     """Whether an imported module is in the package that the target names, or is not installed."""
     file = get_module_file(sys.modules.get(module_name)) or _job_files.get(module_name, "")
+    package = module_name.partition(".")[0]
+    if module_name not in _job_files and package != module_name:
+        # A library may generate its submodules elsewhere, as PyTorch's compiler does.
+        package_file = get_module_file(sys.modules.get(package))
+        if package_file and not _is_job_code(module_name, package_file):
+            return False
     return _is_job_code(module_name, file)
 
 

@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import json
+import pickle
 import re
 import types
 
@@ -161,18 +163,32 @@ def test_omitted_text_whose_use_would_be_caught_is_named():
     assert list_lost_names(train) == ["state/reporter<attributes>/text"]
 
 
-@pytest.mark.xfail(strict=True, raises=LostVariablesError, reason="attribute_token_is_archived")
-def test_omitted_text_that_load_state_dict_assigns_is_restored():
+@pytest.mark.parametrize(
+    ("encode", "decode"),
+    [
+        (lambda text: list(text.encode()), lambda codes: bytes(codes).decode()),
+        (lambda text: json.dumps([text]), lambda text: json.loads(text)[0]),
+        (pickle.dumps, pickle.loads),
+        pytest.param(
+            lambda text: text.encode().hex(),
+            lambda digits: bytes.fromhex(digits).decode(),
+            marks=pytest.mark.xfail(
+                strict=True, raises=LostVariablesError, reason="attribute_token_is_archived"
+            ),
+        ),
+    ],
+)
+def test_omitted_text_that_load_state_dict_assigns_is_restored(encode, decode):
     class EncodingReporter(Reporter):
         def state_dict(self):
-            return {"codes": list(self.text.encode())}
+            return {"codes": encode(self.text)}
 
         def load_state_dict(self, values):
-            self.text = bytes(values["codes"]).decode()
+            self.text = decode(values["codes"])
 
     def train(worker):
         for step in worker.steps(state := {"reporter": EncodingReporter(text="")}):
-            state["reporter"].text += f"the text of step {step};"
+            state["reporter"].text += f"the text of step {step};\n"
         return state["reporter"].text
 
     check_job(train, step_count=3)

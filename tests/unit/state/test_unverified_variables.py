@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import multiprocessing
+import operator
 import os
 import random
 import re
@@ -173,3 +174,14 @@ def test_snapshot_reads_only_a_few_of_many_older_mapped_shards(tmp_path, monkeyp
     monkeypatch.setattr(mapped_files, "_hash_blocks", lambda d: descriptors.append(d) or {})
     LocalWorker(1, [9]).run_job(train_with_value, map_shards, lambda *_: None)
     assert len(descriptors) == 2 * 2  # At the start and at the snapshot.
+
+
+@pytest.mark.parametrize(
+    ("module_name", "path"), [("torch", "ops.aten.add.Tensor"), ("duckdb", "connect")]
+)
+def test_function_of_an_extension_is_not_named(module_name, path):
+    def train(worker, function):
+        for _ in worker.steps({}):
+            pass
+
+    check_job(train, operator.attrgetter(path)(pytest.importorskip(module_name)), step_count=2)

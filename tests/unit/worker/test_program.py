@@ -7,10 +7,12 @@ import subprocess
 import sys
 import textwrap
 import zipfile
+from types import SimpleNamespace
 
 import pytest
 
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
+from stepmark.worker.user_code import is_job_module
 from tests.write_tracking import needs_fanotify
 
 RANK_SOURCE = """
@@ -385,3 +387,10 @@ def test_program_that_is_edited_before_its_first_run_is_compared(tmp_path):
     project.run()
     project.write("job/script.py", "RATE = 3")
     assert "script.py has changed" in project.run()
+
+
+def test_submodule_that_a_library_generates_is_not_the_jobs(tmp_path, monkeypatch):
+    for name in ("numpy.generated.kernel", "generated_kernel"):
+        monkeypatch.setitem(sys.modules, name, SimpleNamespace(__file__=f"{tmp_path}/kernel.py"))
+    assert "numpy" in sys.modules and not is_job_module("numpy.generated.kernel")
+    assert is_job_module("generated_kernel")

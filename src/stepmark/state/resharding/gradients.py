@@ -5,7 +5,7 @@ The later steps do: they may clear them, but a read is refused. A sum with one i
 """
 
 from collections.abc import Collection
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from torch.optim import Optimizer
@@ -47,9 +47,26 @@ def classify_gradients(snapshot: OldSnapshot, indexes: Collection[int]) -> dict[
     return kinds
 
 
-class _MissingGradient(NamedTuple):
-    key: str
-    tensor: torch.Tensor
+class _MissingGradient:
+    """`replacement` is set by `zero_`, and then stands behind each earlier placeholder."""
+
+    def __init__(self, key: str, tensor: torch.Tensor, initial: torch.Tensor | None) -> None:
+        self.key, self.tensor, self._initial = key, tensor, initial
+        self.replacement: torch.Tensor | None = None
+
+    def create_zeros(self) -> torch.Tensor:
+        """The job may have an alias of the initial gradient, such as a flat buffer."""
+        return torch.zeros_like(self.tensor) if self._initial is None else self._initial.zero_()
+
+    def is_missing(self) -> bool:
+        return type(_get_local_tensor(self.tensor.grad)) is _Placeholder
+
+    def clear_gradient(self) -> None:
+        if self.replacement is None:
+            is_missing = self.is_missing()
+            self.replacement = self.create_zeros() if is_missing else torch.zeros_like(self.tensor)
+            if is_missing:
+                self.tensor.grad = self.replacement
 
 
 class GradientGuard:
@@ -62,7 +79,7 @@ class GradientGuard:
     def __init__(self, origins: Origins, saved_keys: dict[str, str]) -> None:
         self._origins, objects = origins, origins.objects
         self._missing = [
-            _MissingGradient(key, objects[origin])
+            _MissingGradient(key, objects[origin], objects.get(f"{origin}<grad>"))
             for origin, key in saved_keys.items()
             if torch.is_tensor(objects.get(origin))
         ]
@@ -87,13 +104,20 @@ class GradientGuard:
             is_assigned = tensor.grad is not None and tensor.grad is not initial
             if (origin and origin in restored_origins) or is_assigned:
                 continue
-            kind = kinds.get(origin, kinds[""])
-            tensor.grad = torch.zeros_like(tensor) if kind == ZERO_GRADIENT else None
+            # A frozen parameter may have a gradient, but an unknown frozen tensor is a buffer.
+            is_known = bool(origin) and origin in kinds
+            if not (is_known or tensor.requires_grad):
+                continue
+            kind, missing = (
+                kinds[origin if is_known else ""],
+                _MissingGradient(key, tensor, initial),
+            )
+            tensor.grad = missing.create_zeros() if kind == ZERO_GRADIENT else None
             if kind == NONZERO_GRADIENT:
-                self._missing.append(_MissingGradient(key, tensor))
+                self._missing.append(missing)
 
     def list_missing_keys(self) -> dict[str, str]:
-        return {self._origins.find_path(tensor) or "": key for key, tensor in self._missing}
+        return {self._origins.find_path(m.tensor) or "": m.key for m in self._missing}
 
     def begin_step(self) -> None:
         self._is_in_step, self._initial_gradients, self.accumulated_ids = True, {}, set()
@@ -110,13 +134,9 @@ class GradientGuard:
         if not self._is_in_step:
             return
         self._is_in_step = False
-        self._missing = [
-            missing
-            for missing in self._missing
-            if type(_get_local_tensor(missing.tensor.grad)) is _Placeholder
-        ]
-        for _, tensor in self._missing:
-            tensor.grad = None
+        self._missing = [missing for missing in self._missing if missing.is_missing()]
+        for missing in self._missing:
+            missing.tensor.grad = None
         # The step may have caught the error. A resume could not find a tensor without an origin.
         key = self.refused_key or self.list_missing_keys().get("") or self._find_partial_sum_key()
         if key is not None:
@@ -127,11 +147,11 @@ class GradientGuard:
         groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
         optimized_ids = {id(tensor) for group in groups for tensor in group["params"]}
         ids = self.accumulated_ids & optimized_ids if groups else self.accumulated_ids
-        return next((key for key, tensor in self._missing if id(tensor) in ids), None)
+        return next((m.key for m in self._missing if id(m.tensor) in ids), None)
 
 
 class _Placeholder(torch.Tensor):
-    """It has no data, and becomes a tensor of zeros at `zero_`."""
+    """It has no data. After `zero_`, it passes each operation on to a tensor of zeros."""
 
     missing: _MissingGradient
     guard: GradientGuard
@@ -155,20 +175,23 @@ class _Placeholder(torch.Tensor):
             return cls(first.missing, first.guard)
         if function is _aten.is_same_size.default:
             return arguments[0].shape == arguments[1].shape
-        # `backward` adds. After `zero_`, an addition to an earlier reference would be lost.
-        is_missing = type(_get_local_tensor(first.missing.tensor.grad)) is cls
-        if function is _aten.add_.Tensor and is_missing and type(arguments[1]) is not cls:
-            first.guard.accumulated_ids.add(id(first.missing.tensor))
+        placeholders = [value for value in values if type(value) is cls]
+        if function in (_aten.zero_.default, _aten._foreach_zero_.default):
+            for placeholder in placeholders:
+                placeholder.missing.clear_gradient()
+        missing = next((p.missing for p in placeholders if p.missing.replacement is None), None)
+        if missing is None:
+            arguments, keywords = torch.utils._pytree.tree_map_only(
+                cls, lambda p: _get_local_tensor(p.missing.replacement), (arguments, keywords or {})
+            )
+            result = function(*arguments, **keywords)
+            return first if result is _get_local_tensor(first.missing.replacement) else result
+        # `backward` adds.
+        if function is _aten.add_.Tensor and missing.is_missing() and type(arguments[1]) is not cls:
+            first.guard.accumulated_ids.add(id(missing.tensor))
             return first
-        if function not in (_aten.zero_.default, _aten._foreach_zero_.default):
-            first.guard.refused_key = first.missing.key
-            raise _create_error(first.missing.key)
-        for value in filter(torch.is_tensor, values):
-            if type(value) is cls:
-                value.missing.tensor.grad = torch.zeros_like(value.missing.tensor)
-            else:
-                value.zero_()
-        return first if function is _aten.zero_.default else None
+        first.guard.refused_key = missing.key
+        raise _create_error(missing.key)
 
 
 def _get_local_tensor(tensor: Any) -> Any:
@@ -176,9 +199,7 @@ def _get_local_tensor(tensor: Any) -> Any:
 
 
 def _select_leaves(values: Collection[Any]) -> list[torch.Tensor]:
-    return [
-        v for v in values if issubclass(type(v), torch.Tensor) and v.is_leaf and v.requires_grad
-    ]
+    return [value for value in values if issubclass(type(value), torch.Tensor) and value.is_leaf]
 
 
 def _create_error(key: str) -> MismatchError:

@@ -1,5 +1,6 @@
 """Recognizes credentials in attributes, so that no snapshot stores them unasked."""
 
+import json
 import os
 import re
 from collections.abc import Iterator
@@ -7,6 +8,7 @@ from dataclasses import is_dataclass
 from types import SimpleNamespace
 from typing import Any
 
+from stepmark.encoding import encode_text
 from stepmark.state.snapshot.format import Composite
 from stepmark.state.snapshot.graph import Graph
 
@@ -83,8 +85,29 @@ def _list_fields(graph: Graph, value: Any, is_nested: bool) -> list[tuple[Any, A
 
 
 def _is_in_state(graph: Graph, credential: str | bytes) -> bool:
+    """Whether the snapshot reveals it anyway. A long one may be part of another value."""
     end = graph.attributes_start
+    pairs = list(zip(graph.nodes[:end], graph.objects[:end], strict=True))
+    if any(v is credential or (type(n) is Composite and credential in n.items) for n, v in pairs):
+        return True
+    if len(credential) < _MINIMUM_TOKEN_LENGTH:
+        return False
+    forms = [credential]
+    if type(credential) is str:
+        forms += [json.dumps(credential, ensure_ascii=flag)[1:-1] for flag in (False, True)]
     return any(
-        value is credential or (type(node) is Composite and credential in node.items)
-        for node, value in zip(graph.nodes[:end], graph.objects[:end], strict=True)
+        _encode_bytes(form) in data
+        for node, value in pairs
+        for item in (value, *(node.items if type(node) is Composite else ()))
+        if (data := _encode_bytes(item))
+        for form in forms
     )
+
+
+def _encode_bytes(value: Any) -> bytes:
+    """Return the bytes of text or of a list of codes, and none for any other value."""
+    if type(value) is str:
+        return encode_text(value)
+    if type(value) is list and all(type(code) is int and 0 <= code < 256 for code in value):
+        return bytes(value)
+    return bytes(value) if type(value) in (bytes, bytearray) else b""

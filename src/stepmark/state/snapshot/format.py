@@ -179,8 +179,6 @@ class Structure(_CommonFields):
     schedule_digests: dict[str, int | None] = {}
     # By the function and name of a step's local that a later step may read, its number.
     step_numbers: dict[str, Number] = {}
-    # The same for small containers and arrays, encoded as for a broadcast.
-    step_values: dict[str, bytes] = {}
     # By node, where a variable in `process_local` has had the same object since the loop began.
     constant_links: dict[Index, Link] = {}
     # The function and number of the `for` statement that was asking for a batch.
@@ -189,6 +187,8 @@ class Structure(_CommonFields):
     missing_gradients: dict[str, str] = {}
     # By key path and table, the hooks of each module whose steps have removed or repeated some.
     hook_layouts: dict[str, dict[str, list[HookEntry]]] = {}
+    # Like `step_numbers`, for small containers and arrays, encoded as for a broadcast.
+    step_values: dict[str, bytes] = {}
 
 
 class StructureV1(_CommonFields):

@@ -37,6 +37,12 @@ _HANDLE_NAMES = {
     *("PyCapsule", "fortran", "SuperLU", "safe_open", "ImagingCore", "ImagingDraw", "ImagingFont"),
 }
 """An extension type that declares no module is in `builtins`, like those of the interpreter."""
+_FUNCTION_PREFIXES = (
+    "pybind11_builtins.pybind11_detail_function_record",
+    "nanobind.nb_func",
+    "nanobind.nb_method",
+)
+"""The types of the functions of these binding generators."""
 _FILE_CLASSES = (io.IOBase, codecs.StreamReaderWriter, tempfile._TemporaryFileWrapper)
 
 
@@ -64,6 +70,8 @@ def is_exempt_class(cls: type) -> bool:
 
 def is_handle_class(cls: type) -> bool:
     """Whether an instance that exposes no data is known to be a constant, a file or a device."""
+    if f"{cls.__module__}.{cls.__name__}".startswith(_FUNCTION_PREFIXES):
+        return True
     package = str(cls.__module__).partition(".")[0]
     return cls.__name__ in _HANDLE_NAMES if package == "builtins" else package in _HANDLE_PACKAGES
 

@@ -49,8 +49,6 @@ def catch_error(state):
         catch_error,
         lambda state: (accumulate(state), create_optimizer(state).step()),
         lambda state: torch.zeros(1, 2).add_(state["model"].weight.grad),
-        lambda state: state["model"].weight.grad.zero_().add_(torch.ones(1, 2)),
-        lambda state: state["model"].weight.grad.data.zero_().add_(torch.ones(1, 2)),
         lambda state: create_optimizer(state).step(),
         lambda state: nn.utils.clip_grad_norm_(state["model"].parameters(), 1),
         lambda state: state["model"].weight.grad.data.norm(),
@@ -110,6 +108,70 @@ def test_step_may_accumulate_a_gradient_that_no_optimizer_reads(name):
     refusal = pytest.raises(MismatchError, match="had gradients")
     with refusal if name == "weight" else contextlib.nullcontext():
         assert len(resize_ranks(parts, 3, create_optimized_state, **options)) == 3
+
+
+@pytest.mark.parametrize("get_gradient", [lambda p: p.grad, lambda p: p.grad.data])
+def test_reference_to_a_gradient_stays_valid_after_it_is_zeroed(get_gradient):
+    def run_step(state):
+        gradient = get_gradient(state["model"].weight)
+        gradient.zero_().add_(torch.ones(1, 2))
+        accumulate(state)
+        assert gradient.sum() == 5
+        gradient.view(-1)[0] += 1
+        torch._foreach_mul_([gradient], 2)
+
+    for model in resize_model(save_ranks(2, create_state, accumulate), run_step):
+        assert model.weight.grad.tolist() == [[6, 6]]
+
+
+def test_missing_gradient_of_a_frozen_parameter_is_refused():
+    def create_frozen_state(*_):
+        return {"model": create_state()["model"].requires_grad_(False)}
+
+    def accumulate_and_freeze(state, *_):
+        state["model"].requires_grad_(True)
+        accumulate(state)
+        state["model"].requires_grad_(False)
+
+    parts = save_ranks(2, create_frozen_state, accumulate_and_freeze)
+    with pytest.raises(MismatchError, match=REFUSAL):
+        resize_model(parts, accumulate_and_freeze, create=create_frozen_state)
+
+
+@pytest.mark.parametrize("is_cleared_last", [False, True])
+def test_gradient_stays_a_view_of_its_flat_buffer(is_cleared_last):
+    def create_flat_state(*_):
+        state = create_state()
+        buffers[id(state["model"])] = flat = torch.zeros(3)
+        state["model"].weight.grad = flat[1:].view(1, 2)
+        return state
+
+    def run_step(state, *_):
+        state["model"].zero_grad(set_to_none=False)
+        accumulate(state)
+        assert buffers[id(state["model"])].tolist() == [0, 1, 2]
+        if is_cleared_last:
+            buffers[id(state["model"])].zero_()
+
+    buffers = {}
+    resize_model(save_ranks(2, create_flat_state, run_step), run_step, create=create_flat_state)
+
+
+def test_read_of_a_missing_gradient_after_the_loop_is_refused():
+    snapshots = []
+    options = {"create_functions": lambda *_: {"model": lambda old: old[0]}}
+    parts = save_ranks(2, create_state, accumulate)
+    resize_ranks(parts, 3, create_state, handle_snapshot=snapshots.append, **options)
+    loop_state = create_loop_state(state := create_state(), save_variables=False)
+    loop_state.restore_snapshot(snapshots[0], 1)
+
+    def iterate_steps():
+        yield from range(2)
+        loop_state.end_loop()
+
+    list(loop_state.wrap_batches(iterate_steps()))
+    with pytest.raises(MismatchError, match=REFUSAL):
+        state["model"].weight.grad.norm()
 
 
 def test_gradients_of_zero_are_kept():
