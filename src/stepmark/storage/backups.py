@@ -80,9 +80,10 @@ def restore_node_files(data_dirs: Mapping[Path, Path], added_dirs: Collection[Pa
 
 
 def _link_file(source: str, target: str) -> None:
-    """Copy the file on a file system without hard links."""
+    """Copy the file if it cannot be linked. target exists only once it is complete."""
     try:
         os.link(source, target)
     except OSError:
-        with open(shutil.copy(source, target), "rb") as file:
+        with open(shutil.copy(source, f"{target}.partial"), "rb") as file:
             os.fsync(file.fileno())
+        os.replace(file.name, target)

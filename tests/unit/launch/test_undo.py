@@ -108,6 +108,24 @@ def test_undo_is_abandoned_if_an_earlier_release_has_committed_since_the_crash(t
     assert read_nodes(tmp_path) == expected and not (tmp_path / INTENT_NAME).exists()
 
 
+def test_copy_that_a_full_disk_has_truncated_is_repeated(tmp_path, monkeypatch):
+    def create_empty_file(_source, target, **_):
+        open(target, "wb").close()
+        raise OSError(errno.ENOSPC, "disk is full")
+
+    crash_during_undo(tmp_path, 0)
+    for path in tmp_path.glob(f"{BACKUP_NAME}/*/fragments/old"):
+        path.write_bytes(b"data")
+    for path in tmp_path.glob("*/fragments/old"):
+        path.unlink()
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EXDEV, "another device")))
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(UsageError, match="disk is full"):
+        patch.setattr(shutil, "copyfile", create_empty_file)
+        complete_undo(tmp_path)
+    complete_undo(tmp_path)
+    assert [path.read_bytes() for path in tmp_path.glob("*/fragments/*")] == [b"data"] * 3
+
+
 @pytest.mark.parametrize("target", ["os.replace", "stepmark.launch.undo.read_state"])
 def test_disk_error_refuses_the_launch_and_keeps_the_intent(tmp_path, target):
     expected = crash_during_undo(tmp_path, 5)
