@@ -164,7 +164,10 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
     if deleted_steps := [c.step for c in view.record.checkpoints if c.step > step]:
         print(f"deleted the checkpoints of steps {join_names(deleted_steps)}")
     archive = view.record.archive  # Its step is None after an earlier rollback.
-    if archive.published_sequence and (archive.step is None or archive.step > step):
+    is_recorded = archive.published_sequence and (archive.step is None or archive.step > step)
+    # The job may have ended between a copy and the commit that records it.
+    archived_step = _note_rollback(record) if archive.url and not is_copy else 0
+    if is_recorded or archived_step > step:
         message = (
             f"once the job commits again, {archive.url} loses its checkpoints after step {step}, "
             "milestones included; to keep them, resume with another --archive"
@@ -176,8 +179,6 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
                 "original is gone, pass --from-step with --from-archive until the next commit"
             )
             print(escape_controls(message))
-        else:
-            _note_rollback(record)
 
 
 def _is_copied_job(status: JobStatus, run_dir: Path | None) -> bool:
@@ -187,20 +188,27 @@ def _is_copied_job(status: JobStatus, run_dir: Path | None) -> bool:
     return run_dir is not None and is_copied_directory(run_dir)
 
 
-def _note_rollback(record: ControlRecord) -> None:
-    """Keep --from-archive from resuming the discarded steps without being told to."""
+def _note_rollback(record: ControlRecord) -> int:
+    """Keep --from-archive from resuming the discarded steps without being told to.
+
+    Return the archive's newest step, or 0 if it has got no note.
+    """
     url = record.archive.url
     try:
         archive = Archive(open_external_directory(url, max_retries=2))
         archived = archive.read_newest_record()
         if archived.job_id == record.job_id and record.archive.is_descendant_of(archived.archive):
             archive.directory.write(format_rollback_note(record), b"\n")
+            return archived.get_committed_step()
     except Exception as error:  # fsspec backends share no base class.
+        if isinstance(error, UsageError) and not record.archive.published_sequence:
+            return 0  # The job has made no copy.
         message = (
             f"warning: cannot note the rollback in {url}: {error}. Until the job commits again, "
-            "--from-archive resumes the discarded steps, unless you pass --from-step"
+            "--from-archive may resume the discarded steps, unless you pass --from-step"
         )
         print(escape_controls(message), file=sys.stderr)
+    return 0
 
 
 def _discard_lost_checkpoints(job: Job, step: int, intact_step: int, timeout: float) -> None:

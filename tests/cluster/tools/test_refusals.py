@@ -227,6 +227,18 @@ def test_import_of_a_discarded_step_needs_from_step(directory):
     assert read_archive_record("archive").finished and not list(directory.glob("archive/rollback*"))
 
 
+def test_rollback_is_noted_in_a_copy_that_the_job_has_not_recorded(directory):
+    """As after a crash between the copy's last write and the commit that follows it."""
+    command = f"{RUN} 1 --dir new --keep-checkpoints 9"
+    run_command(*f"{command} --archive other --stop-at-step 20 {ARGUMENTS}".split(), check=False)
+    run_command(*f"{command} {ARGUMENTS}".split())
+    read_command_output("archive", "later", "--dir", "new")
+    shutil.copy("later/record", next(directory.glob("other/record.*")))
+    result = run_command("rollback", "--dir", "new", "--step", 20)
+    assert b"loses its checkpoints" in result.stdout
+    assert b"rolled back" in read_command_output("status", "--archive", "other")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="import_resumes_discarded_history")
 def test_archive_that_was_unreachable_at_a_rollback_shows_it(directory):
     step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
