@@ -1,5 +1,6 @@
 """Writes a checkpoint as one safetensors file and one output file for each rank."""
 
+import time
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
@@ -12,11 +13,14 @@ from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.conversion import StateConverter
 from stepmark.export.destination import ExportWriter, open_destination, start_export
 from stepmark.export.earlier_files import MANIFEST_NAME, list_abandoned_files
+from stepmark.parts.external_directory import is_object_store
 from stepmark.parts.layout import split_part
 from stepmark.protocol.metric_records import iterate_emitted
 from stepmark.quorum.record import LostVariable, OutputSegment
 
 COPY_BUFFER_BYTES = 32 << 20
+SLOW_WRITE_SECONDS = 5.0
+"""A longer write may have timed out and been retried, which a backend does not report."""
 
 
 class ExportedFile(msgspec.Struct, omit_defaults=True):
@@ -70,8 +74,11 @@ def export_checkpoint(
         )
         files = [file for entry in exported for file in (entry.state, entry.output) if file]
         files += manifest.retired_outputs.values()
-        obsolete = [*writer.earlier_names, *(file.name for file in files)]
+        obsolete, start_time = list(writer.earlier_names), time.monotonic()
         _publish_manifest(writer, manifest)
+        # A request that has timed out may still replace the next manifest by this one.
+        if not is_object_store(url) or time.monotonic() - start_time < SLOW_WRITE_SECONDS:
+            obsolete += (file.name for file in files)
         if suffix:
             reader.map_ranks(lambda index: exporter.unstage_file(files[index]), range(len(files)))
             _publish_manifest(writer, manifest)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.export import claim
+from stepmark.export import claim, safetensors_writer
 from stepmark.export.archive_writer import archive_checkpoint
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination, start_export
@@ -151,6 +151,29 @@ def test_overwrite_leaves_a_complete_export_after_each_of_its_changes(
                 path.unlink()
     steps = list(map(assert_expected_export, images))
     assert steps == sorted(steps) and set(steps) == {step, STEP_COUNT}
+
+
+def test_slow_write_that_arrives_after_its_retry_leaves_a_complete_export(
+    finished_run_dir, tmp_path, monkeypatch
+):
+    def record_write(self, name, data):
+        if name == "manifest.json":
+            manifests.append(data)
+        write(self, name, data)
+
+    command = ("export", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    read_command_output(*command)
+    manifests, write = [], _LocalDirectory.write
+    with monkeypatch.context() as patch:
+        patch.setattr(_LocalDirectory, "link_file", lambda *_: False)
+        patch.setattr(_LocalDirectory, "write", record_write)
+        patch.setattr(safetensors_writer, "is_object_store", lambda _: True)
+        patch.setattr(safetensors_writer, "SLOW_WRITE_SECONDS", 0.0)
+        read_command_output(*command)
+    staged_names = [rank["state"]["name"] for rank in json.loads(manifests[0])["ranks"]]
+    assert all((tmp_path / name).exists() for name in staged_names)
+    read_command_output(*command)
+    assert assert_expected_export(tmp_path) == STEP_COUNT
 
 
 def test_overwrite_needs_room_for_only_two_exports(finished_run_dir, tmp_path, monkeypatch):
