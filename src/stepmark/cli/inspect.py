@@ -40,7 +40,7 @@ JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
 
 
 def print_json(value: object) -> None:
-    print(msgspec.json.format(msgspec.json.encode(value)).decode())
+    sys.stdout.buffer.write(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
 def _describe_archive(archive: ArchiveStatus) -> str:

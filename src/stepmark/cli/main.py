@@ -85,6 +85,12 @@ def _buffer_standard_output() -> None:
         sys.stdout = io.TextIOWrapper(buffer, stream.encoding, stream.errors, line_buffering=True)
 
 
+def _escape_unencodable_output() -> None:
+    """As sys.stderr does. A job's text or a path may have any character."""
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
+
+
 def _discard_unwritable_output() -> None:
     """If the interpreter's own flush failed, the exit code would become 120."""
     try:
@@ -108,6 +114,7 @@ def main() -> None:
     _fix_hash_seed()
     _open_missing_streams()
     _buffer_standard_output()
+    _escape_unencodable_output()
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.
     try:
         try:

@@ -1,5 +1,6 @@
 """The command `metrics`: the job's own state for Prometheus, or the values of Worker.log."""
 
+import io
 import sys
 from contextlib import ExitStack, closing
 from enum import StrEnum
@@ -89,6 +90,8 @@ def _open_writer(
     if output and file_format is MetricFormat.TENSORBOARD:
         return metric_files.TensorBoardWriter(output)
     stream = stack.enter_context(output.open("w", encoding="utf-8")) if output else sys.stdout
+    if isinstance(stream, io.TextIOWrapper):
+        stream.reconfigure(encoding="utf-8")
     if file_format is MetricFormat.CSV:
         return metric_files.CsvWriter(stream)
     return metric_files.JsonLinesWriter(stream)
