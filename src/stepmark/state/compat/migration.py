@@ -49,6 +49,7 @@ def migrate_structure(old: Structure | StructureV1, initial_objects: dict[str, A
             values.items = [entries[key] for key in values.keys]
             table = AttributeTable(index, node.items[2], list(map(str, deleted.items)))
             structure.attributes.append(table)
+            del node.items[2:]  # Later formats have other items there.
     return structure
 
 
