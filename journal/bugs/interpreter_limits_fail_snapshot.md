@@ -9,7 +9,10 @@ Status: open
 
 **Fix of the key.** Beyond that limit, the path has its hexadecimal form, at no cost: `tests/unit/state/test_long_keys.py`.
 
-**Why the depth stays.** No fix was tried. An iterative description would replace most of `snapshot/graph.py`, and the job can raise
-the limit.
+**Why the depth stays.** An iterative description would replace most of `snapshot/graph.py`, and the job can raise the limit.
+
+**Failed attempt.** A decorator raised the limit to 10,000 in `Graph.add_root`, `start_state_digests`, `encode_outline` and `_merge_settings`. A job with 400 levels
+then committed checkpoints, but its resume with other arguments failed in another recursive walk, and 1,500 levels failed at the start. A refusal at the first
+snapshot is better than that. Raising the limit everywhere would change which deep attributes a stored job saves.
 
 **Test.** `test_deep_value_is_saved` in `tests/unit/state/test_known_issues.py`, which is expected to fail.
