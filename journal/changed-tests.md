@@ -886,6 +886,7 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 | `test_steps_that_a_comprehension_with_a_call_collects_are_refused`, an expected failure | Replaced by `test_comprehension_whose_result_is_used_is_recognized` and a run on real processes | The refusal has its own message and remedy, so it is not the result of `stop_tracing`. |
 | `test_use_of_a_missing_gradient_is_refused` | Its two cases of `zero_().add_()` moved to `test_reference_to_a_gradient_stays_valid_after_it_is_zeroed`. | They are now exact, and that test asserts the values. |
 | `test_packages_import_only_from_earlier_layers` | `exchange` is one layer below `state`. | Imports still point one way. |
+| The audit's `check_trial_once` | It allows one further trial after a manifest without digests. | Such a resume now requests one. Any other repetition is still a violation. |
 
 ## Datasets
 
