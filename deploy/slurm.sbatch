@@ -41,6 +41,15 @@ if [ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]; then
     set -- "${options[@]}" "$@"
 fi
 
+stepmark_stop_step=none
+for ((stepmark_index = 1; stepmark_index <= $#; stepmark_index++)); do
+    case "${!stepmark_index}" in
+    --) break ;;
+    --stop-at-step) stepmark_stop_step=${*:stepmark_index+1:1} ;;
+    --stop-at-step=*) stepmark_stop_step=${!stepmark_index#*=} ;;
+    esac
+done
+
 get_job_field() {
     scontrol show job "$SLURM_JOB_ID" | grep -o "\<$1=[^ ]*" | head -n 1 | cut -d = -f 2
 }
@@ -48,6 +57,12 @@ get_job_field() {
 count_finishes() {
     cat "$stepmark_run_directory"/node-*/events.jsonl 2>/dev/null | grep -c '"state":"finished"' || true
 }
+
+count_requested_stops() {
+    cat "$stepmark_run_directory"/node-*/events.jsonl 2>/dev/null |
+        grep -c "\"state\":\"stopped\".*\"committed_step\":$stepmark_stop_step\>" || true
+}
+stepmark_initial_stops=$(count_requested_stops)
 
 # A finished job exits 75 if its last archive copy has failed. Each submission gets three launches
 # for that.
@@ -64,6 +79,10 @@ requeue_job() {
     RUNNING* | SIGNALING* | *TimeLimit) ;;
     *) return 0 ;; # It was cancelled, or has been requeued.
     esac
+    if has_reached_stop_step; then
+        echo "no requeue: the job has reached --stop-at-step $stepmark_stop_step" >&2
+        return 0
+    fi
     if [ "$(count_finishes)" -ge "$stepmark_finish_limit" ]; then
         echo "no requeue: the job has finished 3 times without exit code 0" >&2
         return 0
@@ -96,12 +115,12 @@ run_task() {
     [ ! -e "$stepmark_result_file.succeeded" ] || exit_code=0
     echo "$exit_code" >"$stepmark_result_file.$SLURM_NODEID"
     mv "$stepmark_result_file.$SLURM_NODEID" "$stepmark_result_file"
-    if [ "$exit_code" -eq 75 ]; then
+    if [ "$exit_code" -eq 75 ] && ! has_reached_stop_step; then
         case "$(stepmark status --dir "$directory" 2>/dev/null)" in
         starting* | waiting* | recovering* | running* | finished*) ;; # Only this machine has left.
         *) may_other_tasks_succeed || requeue_job ;;
         esac
-    elif has_lost_batch_host && { [ "$exit_code" -eq 0 ] || have_all_tasks_exited; }; then
+    elif { [ "$exit_code" -eq 0 ] || have_all_tasks_exited; } && has_lost_batch_host; then
         scancel "$SLURM_JOB_ID" # Slurm would keep the nodes until the time limit.
     fi
     return "$exit_code"
@@ -113,10 +132,22 @@ may_other_tasks_succeed() {
     ! have_all_tasks_exited || [ -e "$stepmark_result_file.succeeded" ]
 }
 
+has_reached_stop_step() {
+    [ "$(count_requested_stops)" -gt "$stepmark_initial_stops" ]
+}
+
+# Slurm notices a failed node only after minutes, so this script also has a heartbeat.
 has_lost_batch_host() {
-    local hosts
+    local hosts heartbeat deadline=$((SECONDS + 15))
     hosts=$(scontrol show hostnames "$(get_job_field NodeList)")
-    grep -Fqx "$SLURMD_NODENAME" <<<"$hosts" && ! grep -Fqx "$stepmark_batch_host" <<<"$hosts"
+    grep -Fqx "$SLURMD_NODENAME" <<<"$hosts" || return 1
+    grep -Fqx "$stepmark_batch_host" <<<"$hosts" || return 0
+    heartbeat=$(cat "$stepmark_heartbeat_file")
+    while [ "$(cat "$stepmark_heartbeat_file")" = "$heartbeat" ]; do
+        [ "$SECONDS" -lt "$deadline" ] || return 0
+        sleep 0.1
+    done
+    return 1
 }
 
 have_all_tasks_exited() {
@@ -127,13 +158,25 @@ have_all_tasks_exited() {
     done
 }
 
+stepmark_heartbeat_file="$stepmark_result_file.heartbeat"
+echo 0 >"$stepmark_heartbeat_file"
+(
+    trap '' TERM
+    count=0
+    while sleep 1 && [ -e /proc/$$/root ]; do
+        echo $((++count)) 1<>"$stepmark_heartbeat_file" || true # It needs no free space.
+    done
+) >/dev/null 2>&1 &
+
 exit_code=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c "$(
     declare -p "${!stepmark_@}"
     declare -f get_job_field count_finishes requeue_job may_other_tasks_succeed
+    declare -f count_requested_stops has_reached_stop_step
     declare -f has_lost_batch_host have_all_tasks_exited run_task
 ); run_task \"\$@\"" stepmark "$@" || exit_code=$?
-rm -rf "$stepmark_result_file.exited" || true
+disown $! && kill -KILL $! 2>/dev/null || true
+rm -rf "$stepmark_result_file.exited" "$stepmark_heartbeat_file" || true
 if [ -e "$stepmark_result_file" ]; then
     exit_code=$(cat "$stepmark_result_file" && rm "$stepmark_result_file")
 fi

@@ -8,7 +8,7 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
 LAYERS = [
     {"errors", "backoff", "buffer_pool", "compatibility", "encoding", "input_versions"},
-    {"arguments", "retries", "files", "plain_tensors", "system_calls", "transport"},
+    {"arguments", "disk_thread", "retries", "files", "plain_tensors", "system_calls", "transport"},
     {"quorum", "exchange"},
     {"state"},
     {"protocol", "data"},

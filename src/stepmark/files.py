@@ -70,6 +70,18 @@ def replace_file(
         sync_directory(path.parent)
 
 
+def is_disk_full(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def is_directory_deleted(path: Path) -> bool:
+    """Any other error of a faulty disk is no evidence of that."""
+    try:
+        return not stat.S_ISDIR(os.stat(path).st_mode)
+    except OSError as error:
+        return error.errno in (errno.ENOENT, errno.ENOTDIR)
+
+
 def lock_directory(directory: Path, wait: bool = False) -> int:
     """Exclude other processes of this mount, until the returned descriptor is closed."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)

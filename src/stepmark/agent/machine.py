@@ -196,15 +196,23 @@ class AgentMachine:
         return self._reconcile_state(now)
 
     def handle_worker_exit(
-        self, now: float, exit_code: int, step: int = 0, successor: WorkerLoaded | None = None
+        self,
+        now: float,
+        exit_code: int,
+        step: int = 0,
+        successor: WorkerLoaded | None = None,
+        cause: str = "",
     ) -> list[AgentAction]:
-        """successor is what the next process has sent already, as a standby."""
+        """successor is what the next process has sent already, as a standby.
+
+        cause is why no process can import the job, if the agent knows that.
+        """
         is_importing = self._worker.load_time is None
         self._killed_import_count = self._killed_import_count + 1 if is_importing else 0
         limit = KILLED_IMPORT_LIMIT if -exit_code in EXTERNAL_SIGNALS else 1
         if not self._record_exit_failure(exit_code, step) and self._killed_import_count >= limit:
             message = f"worker process {describe_exit(exit_code)} while importing the job"
-            self._load_error = self._load_error or message
+            self._load_error = self._load_error or cause or message
         if self._worker.early and not (self._worker.killed or self._worker.assigned_generation):
             self.prestart.record_failure(self.directive, f"it {describe_exit(exit_code)}")
         early, self.prestart.standby = self.prestart.standby if successor else None, None

@@ -47,6 +47,7 @@ from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.gate import IDLE_BYTES_PER_SECOND, Gate
 from stepmark.protocol.launch import extract_options
 from stepmark.protocol.packing import is_extra_agent
+from stepmark.protocol.process import restore_working_directory
 from stepmark.protocol.progress import Progress
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerMessage
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
@@ -195,7 +196,9 @@ class AgentNode:
         self._gate.open()
         now, successor = time.monotonic(), self._workers.worker.loaded
         self._execute_actions(
-            self._machine.handle_worker_exit(now, exit_code, progress.step, successor)
+            self._machine.handle_worker_exit(
+                now, exit_code, progress.step, successor, restore_working_directory()
+            )
         )
 
     def _execute_actions(self, actions: list[AgentAction]) -> None:

@@ -13,7 +13,9 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from stepmark.agent.log_writer import get_log_writer
 from stepmark.protocol.file_lists import FileListReply, FileListRequest
 from stepmark.protocol.logs import (
     LOG_DIRECTORY_NAME,
@@ -153,6 +155,7 @@ class WorkerProcess:
                 self._write_lines(data[:end])
                 rest = data[end:]
             self._write_lines(rest)
+        get_log_writer().wait_for_writes()
 
     def _create_entry(self, data: bytes) -> LogEntry:
         progress = self._page.read()
@@ -161,24 +164,34 @@ class WorkerProcess:
         machine = self._setup.config.machine
         return LogEntry(time.time(), machine, self._rank, self._generation, step, text)
 
-    def _append_to_files(self, name: str, data: bytes) -> None:
+    def _append_to_files(self, name: str, data: bytes, entry: LogEntry | None = None) -> None:
         run_dir = self._setup.config.run_dir
         (directory := Path(run_dir, LOG_DIRECTORY_NAME)).mkdir(mode=0o700, exist_ok=True)
         file_name = f"{name.rpartition('/')[2]}.log"  # An agent's name may begin with its machine.
         has_rotated = append_to_log(directory / file_name, data, MAX_FILE_BYTES)
         if name.startswith("rank-"):
-            append_entry(run_dir, self._create_entry(data), has_rotated)
+            append_entry(run_dir, entry or self._create_entry(data), has_rotated)
 
     def _write_lines(self, data: bytes) -> None:
         """No error may end the copy, or the worker's next print would fail."""
         if not data:
             return
-        name, lines = self._log_name, data.removesuffix(b"\n").split(b"\n")
-        try:
-            if self._setup.config.owns_run_directory():
-                self._append_to_files(name, data)
-        except OSError as error:
-            lines.append(os.fsencode(f"cannot write the log of {name}: {error}"))
-        with suppress(OSError):
-            for line in lines:  # Other nodes share the pipe, and only a short write is atomic.
-                os.write(sys.stdout.fileno(), b"[%s] %s\n" % (os.fsencode(name), line))
+        name, entry = self._log_name, self._create_entry(data)
+
+        def append_lines(notice: str) -> None:
+            try:
+                if self._setup.config.owns_run_directory():
+                    full_entry = replace(entry, text=notice + entry.text) if notice else entry
+                    self._append_to_files(name, notice.encode() + data, full_entry)
+            except OSError as error:
+                _print_lines(name, os.fsencode(f"cannot write the log of {name}: {error}"))
+
+        get_log_writer().write_lines(name, len(data), append_lines)
+        _print_lines(name, data)
+
+
+def _print_lines(name: str, data: bytes) -> None:
+    with suppress(OSError):
+        # Other nodes share the pipe, and only a short write is atomic.
+        for line in data.removesuffix(b"\n").split(b"\n"):
+            os.write(sys.stdout.fileno(), b"[%s] %s\n" % (os.fsencode(name), line))

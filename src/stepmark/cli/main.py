@@ -14,6 +14,7 @@ from stepmark.cli.display import escape_controls
 from stepmark.cli.help_panels import PanelCommand, PanelGroup
 from stepmark.errors import StepmarkError, UsageError, redact_credentials
 from stepmark.protocol.limits import describe_limit
+from stepmark.protocol.process import restore_working_directory
 
 app = typer.Typer(
     cls=PanelGroup,
@@ -111,6 +112,7 @@ def _fix_hash_seed() -> None:
 
 
 def main() -> None:
+    directory_error = restore_working_directory()
     _fix_hash_seed()
     _open_missing_streams()
     _buffer_standard_output()
@@ -131,6 +133,8 @@ def main() -> None:
         if not (isinstance(error, StepmarkError | OSError | MemoryError) or describe_limit(error)):
             raise
         message = escape_controls(redact_credentials(str(error) or repr(error)))
+        if directory_error and isinstance(error, FileNotFoundError) and not error.filename:
+            message = escape_controls(directory_error)
         print(f"error: {message}{describe_limit(error)}", file=sys.stderr)
         _discard_unwritable_output()
         sys.exit(2 if isinstance(error, UsageError) else 1)

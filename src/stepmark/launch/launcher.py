@@ -29,6 +29,7 @@ from stepmark.launch.serving import (
 )
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
 from stepmark.launch.wakeup import Wakeup
+from stepmark.launch.watchdog import watch_launcher
 from stepmark.protocol.control import ELECTION_MESSAGE, FINAL_STATES, Command, JobStatus
 from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.run_directory import write_job_id
@@ -239,6 +240,7 @@ def run_launch(
         wakeup.notify()
 
     with (
+        watch_launcher(plan.launch_id),
         closing(Wakeup()) as wakeup,
         _handle_sigterm(handle_sigterm),
         LogForwarder(observer.show_log_line, is_terminating) as logs,

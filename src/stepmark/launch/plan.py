@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from stepmark.arguments import digest_arguments, format_arguments
 from stepmark.errors import UsageError
-from stepmark.files import create_directory, lock_directory, replace_file
+from stepmark.files import create_directory, is_disk_full, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.launch.colocation import register_failure_domain
 from stepmark.launch.undo import complete_undo
@@ -204,17 +204,28 @@ class LaunchPlan:
         is_local = self.machine is None
         with suppress(OSError):
             self.previous_launch_info = (self.run_dir / LAUNCH_NAME).read_bytes()
-        write_launch_info(
-            self.run_dir,
-            coordinators,
-            is_local,
-            token_file,
-            self.credentials,
-            self.failure_domains,
-            self.nodes[0].coordinator_address,
-            is_copy,
-        )
-        self.lease.set_file_restorer(LaunchFileRestorer(self.run_dir).restore_files)
+
+        def write_launch_files() -> None:
+            write_launch_info(
+                self.run_dir,
+                coordinators,
+                is_local,
+                token_file,
+                self.credentials,
+                self.failure_domains,
+                coordinator_address,
+                is_copy,
+            )
+            self.lease.set_file_restorer(LaunchFileRestorer(self.run_dir).restore_files)
+
+        coordinator_address = self.nodes[0].coordinator_address
+        try:
+            write_launch_files()
+        except OSError as error:  # A local cluster has no other disk.
+            if is_local or not is_disk_full(error):
+                raise OSError(error.errno, error.strerror, str(self.run_dir)) from error
+            logger.warning("cannot write %s yet: %s", self.run_dir / LAUNCH_NAME, error)
+            self.lease.set_file_restorer(write_launch_files)
 
     def restore_launch_info(self) -> None:
         """Call it after a refusal, so that no mistaken token, address or failure domain stays."""

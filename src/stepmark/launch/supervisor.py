@@ -8,12 +8,14 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 
 from msgspec.structs import replace
 
+from stepmark.disk_thread import DiskThread
 from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CODE, SIGTERM_REPORT
 from stepmark.launch.wakeup import Wakeup
@@ -123,6 +125,8 @@ class Supervisor:
         self._log_descriptor = log_descriptor
         self._selector = selectors.DefaultSelector()
         self._lease = lease
+        self._disk_thread = DiskThread()
+        self._lease_check: Future[None] | None = None
         self._job_id: int | None = None
         """None until bind_nodes."""
         self._poll_callback: Callable[[], None] | None = None
@@ -148,7 +152,7 @@ class Supervisor:
         now = time.monotonic()
         if now >= self._lease_check_time:
             self._lease_check_time = now + RENEWAL_SECONDS
-            self._lease.check_ownership()
+            self._check_lease()
         for slot in self._slots:
             if slot.process is None and now >= slot.start_time:
                 self._start_node(slot)
@@ -199,6 +203,14 @@ class Supervisor:
         """End the nodes with these roles for good, by force after timeout_seconds."""
         self._stop_slots([s for s in self._slots if s.config.role in roles], timeout_seconds)
 
+    def _check_lease(self) -> bool:
+        """Return False while the run directory hangs. Raises StepmarkError if the lease is lost."""
+        check = self._lease_check or self._disk_thread.run_call(self._lease.check_ownership)
+        self._lease_check = None if check.done() else check
+        if not self._lease_check:
+            check.result()
+        return not self._lease_check
+
     def _wait_for_events(self, now: float, timeout_seconds: float) -> list[_Slot]:
         """Return the slots whose process has exited. The wait ends when a start or kill is due."""
         deadlines = [slot.start_time for slot in self._slots if slot.process is None]
@@ -229,9 +241,11 @@ class Supervisor:
         self._slots = [slot for slot in self._slots if slot not in slots]
 
     def _start_node(self, slot: _Slot) -> None:
-        # A new storage node would fence that of the lease's new holder.
-        self._lease.check_ownership()
         config = slot.config
+        # A new storage node would fence that of the lease's new holder.
+        if not self._check_lease() and (config.role == "storage" or config.witnesses):
+            slot.start_time = time.monotonic() + RENEWAL_SECONDS
+            return
         slot.connection, child_socket = socket.socketpair()
         with child_socket:
             slot.process = subprocess.Popen(

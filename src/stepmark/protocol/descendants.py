@@ -14,11 +14,18 @@ from contextlib import suppress
 from stepmark.protocol.process import read_stat_fields
 
 CLEANUP_SECONDS = 2.0
+_PID_LIMIT = 1 << 22
 _RLIMIT_LOCKS = 10  # The same on every architecture.
 
 
 def compute_tag(launch_id: int, agent_pid: int) -> int:
     return 1 << 62 | (launch_id ^ agent_pid)
+
+
+def list_launch_tags(launch_id: int) -> range:
+    """Return the tags of all agents that the launcher may have started."""
+    first = compute_tag(launch_id, 0) // _PID_LIMIT * _PID_LIMIT
+    return range(first, first + _PID_LIMIT)
 
 
 def tag_descendants(tag: int) -> None:

@@ -4,7 +4,10 @@ import gc
 import importlib
 import sys
 
+from stepmark.protocol.process import restore_working_directory
+
 if __name__ == "__main__":
+    restore_working_directory()
     # Collections take a tenth of the import time (journal/test-suite.md).
     gc.disable()
     module = importlib.import_module(sys.argv.pop(1))

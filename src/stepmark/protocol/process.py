@@ -39,6 +39,19 @@ def bind_to_parent() -> None:
     )
 
 
+def restore_working_directory() -> str:
+    """If it was deleted, enter the new one with its path. Return why that failed, if it did."""
+    try:
+        os.getcwd()
+    except FileNotFoundError:
+        path = os.readlink("/proc/self/cwd").removesuffix(" (deleted)")
+        try:
+            os.chdir(path)
+        except OSError:
+            return f"the working directory {path} was deleted"
+    return ""
+
+
 def call_at_parent_exit(clean_up: Callable[[], None]) -> None:
     """After bind_to_parent, call clean_up before this process ends with its parent."""
     parent_pid = os.getppid()

@@ -18,11 +18,12 @@ import msgspec
 from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.files import create_directory
+from stepmark.files import create_directory, is_disk_full
 
 LEASE_DIRECTORY_NAME = "lease"
 RENEWAL_SECONDS = 1.0
 EXPIRY_SECONDS = 10.0
+RELEASE_TIMEOUT_SECONDS = 3.0
 _MARKER_PREFIX = "holder-"
 _FILE_BYTES = 512
 """Constant, so that a renewal needs no truncation and no free disk space."""
@@ -86,7 +87,13 @@ class DirectoryLease:
                 )
 
     def close(self) -> None:
+        """If the disk hangs, the lease expires instead."""
         self._is_closed.set()
+        thread = threading.Thread(target=self._release_lease, daemon=True)
+        thread.start()
+        thread.join(RELEASE_TIMEOUT_SECONDS)
+
+    def _release_lease(self) -> None:
         self._thread.join()
         self._holder = replace(self._holder, is_released=True)
         self._renew_lease()
@@ -128,8 +135,13 @@ class DirectoryLease:
 
     def _create_holder_file(self, number: int) -> None:
         path = self._directory / str(number)
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-            file.write(self._encode_holder())
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(self._encode_holder())
+        except OSError as error:  # The empty file holds the number until a renewal succeeds.
+            if not is_disk_full(error):
+                raise
 
     def _rewrite_holder_file(self) -> None:
         """NFS shows a write to other hosts once the file is closed."""

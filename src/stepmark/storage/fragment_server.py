@@ -46,7 +46,7 @@ from stepmark.storage.machine import StorageMachine
 from stepmark.storage.manifest_store import ManifestStore
 from stepmark.storage.verifier import FragmentVerifier
 from stepmark.storage.warning_log import WarningLog
-from stepmark.transport.admission import accept_connections
+from stepmark.transport.admission import IdleLimiter, accept_connections
 from stepmark.transport.sockets import receive_batches, receive_message, send_message
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
@@ -73,6 +73,7 @@ class FragmentServer:
         self._store = store
         self._manifests = manifests
         self._warnings = WarningLog(logger)
+        self._idle_limiter = IdleLimiter()
         self._machine = machine
         self._lock = machine_lock
         self._gate = Gate(config.gate)
@@ -87,14 +88,18 @@ class FragmentServer:
             threading.Thread(target=check, daemon=True).start()
 
     def _accept_connections(self, listener: socket.socket) -> None:
-        warn = partial(self._warnings.log_warning, "cannot accept a connection: %s")
-        accept_connections(listener, self._config.credentials, self._serve_connection, warn)
+        def log_error(error: Exception) -> None:
+            template = "cannot accept a connection: %s%s"
+            self._warnings.log_warning(template, error, describe_limit(error))
+
+        accept_connections(listener, self._config.credentials, self._serve_connection, log_error)
 
     def _serve_connection(self, connection: socket.socket) -> None:
         with suppress(OSError), connection:
             while True:
                 connection.settimeout(None)
-                request = receive_message(connection, _REQUEST_DECODER)
+                with self._idle_limiter.register_connection(connection):
+                    request = receive_message(connection, _REQUEST_DECODER)
                 connection.settimeout(TRANSFER_TIMEOUT_SECONDS)
                 match request:
                     case WriteRecord() | WriteManifests():

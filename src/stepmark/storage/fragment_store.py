@@ -21,7 +21,13 @@ import msgspec
 import xxhash
 
 from stepmark.errors import CorruptionError
-from stepmark.files import RESERVED_BYTES, check_free_space, create_directory, sync_directory
+from stepmark.files import (
+    RESERVED_BYTES,
+    check_free_space,
+    create_directory,
+    is_directory_deleted,
+    sync_directory,
+)
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import FragmentId
@@ -96,7 +102,7 @@ class FragmentStore:
         self._refused_size: int | None = None
 
     def has_directories(self) -> bool:
-        return os.path.isdir(self._incoming_dir) and os.path.isdir(self._fragments_dir)
+        return not any(map(is_directory_deleted, (self._incoming_dir, self._fragments_dir)))
 
     def measure_capacity(self) -> int:
         """Return the free bytes of the disk, plus those of fragments and reusable files."""

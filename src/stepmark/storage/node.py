@@ -12,6 +12,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from stepmark.files import is_directory_deleted
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.config import NodeConfig
 from stepmark.quorum.acceptor import AcceptorState
@@ -152,7 +153,7 @@ class StorageNode:
 
     def _exit_if_wiped(self) -> None:
         """The next process reads what is left, and gets a new identity if the vote is gone."""
-        if not (self._store.has_directories() and os.path.isdir(self._staging_dir)):
+        if not self._store.has_directories() or is_directory_deleted(self._staging_dir):
             logger.error("restarting, because %s was wiped or taken over", self._data_dir)
             os._exit(1)
 

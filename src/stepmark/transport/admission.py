@@ -1,11 +1,11 @@
-"""Limits the connections that have not authenticated, so that they cannot use up descriptors."""
+"""Limits the connections that are idle or unauthenticated, so that they leave descriptors free."""
 
 import resource
 import socket
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import LISTEN_BACKLOG, authenticate_client
@@ -50,6 +50,30 @@ class HandshakeLimiter:
         with self._lock:
             self._start_times[duplicate] = time.monotonic()
         return unregister_connection
+
+
+class IdleLimiter:
+    """Keeps the connections of the clients' pools below half of RLIMIT_NOFILE. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
+        self._lock = threading.Lock()
+        self._connections: dict[socket.socket, None] = {}
+
+    @contextmanager
+    def register_connection(self, connection: socket.socket) -> Iterator[None]:
+        """Wait for the connection's next request in the context. The oldest wait is ended first."""
+        with self._lock:
+            self._connections[connection] = None
+            if len(self._connections) > self._limit:
+                del self._connections[oldest := next(iter(self._connections))]
+                with suppress(OSError):  # An SSLSocket's own method would drop its session.
+                    socket.socket.shutdown(oldest, socket.SHUT_RDWR)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._connections.pop(connection, None)
 
 
 def accept_in_thread(

@@ -24,7 +24,11 @@ import msgspec
 from stepmark.data.generator_setters import observe_setters
 from stepmark.data.index.contexts import begin_job_import
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
-from stepmark.protocol.process import bind_to_parent, close_in_forked_children
+from stepmark.protocol.process import (
+    bind_to_parent,
+    close_in_forked_children,
+    restore_working_directory,
+)
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
@@ -88,6 +92,7 @@ def main() -> None:
     directive = link.wait_until(lambda directive: directive.assignment or directive.forecast)
     if not (directive.assignment or directive.forecast):
         os._exit(0)  # The job's exit handlers would see the initial state.
+    restore_working_directory()
     create_session = partial(Session, setup, link, buffers, program=program, file_lists=file_lists)
     _run_generation(Startup(setup.config, link, directive, create_session), program, link)
     finalize_globals_at_exit()

@@ -89,7 +89,6 @@ def test_helpers_end_with_the_launcher_even_if_their_agent_is_stopped(cluster, w
     wait_for_exit([agent, *helpers])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="orphaned_children_hold_ports")
 def test_helpers_end_if_their_launcher_and_agent_are_killed_together(cluster, wait_for_helpers):
     helpers = wait_for_helpers()
     agent = psutil.Process(cluster.find_node(role="agent").pid)
@@ -99,7 +98,7 @@ def test_helpers_end_if_their_launcher_and_agent_are_killed_together(cluster, wa
     agent.kill()
     wait_until(lambda: has_ended(agent))
     cluster.kill()
-    assert not psutil.wait_procs(helpers[:1], timeout=1)[1]
+    wait_for_exit(helpers)
 
 
 def test_stop_does_not_wait_for_a_pool_whose_process_got_sigterm(cluster, tmp_path):

@@ -1,18 +1,15 @@
 """A launcher whose reads of --dir block. A FIFO among its lease files has that effect."""
 
 import os
-import subprocess
 from contextlib import suppress
 from pathlib import Path
-
-import pytest
 
 from stepmark.reader.lease import LEASE_DIRECTORY_NAME
 from tests.cluster.harness import wait_until
 
 STOP_TIMEOUT_SECONDS = 10.0
 READER_THREAD_COUNT = 2
-"""The launcher's main thread, and the one that renews its lease."""
+"""The threads that check and that renew the launcher's lease."""
 
 
 def count_descriptors(pid, path):
@@ -23,7 +20,6 @@ def count_descriptors(pid, path):
     return count
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a known issue")
 def test_sigterm_ends_a_launcher_whose_directory_hangs(scenario):
     scenario.launch_and_commit()
     os.mkfifo(path := scenario.run_dir.resolve() / LEASE_DIRECTORY_NAME / "1000")

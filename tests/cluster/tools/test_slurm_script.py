@@ -111,6 +111,25 @@ def test_failed_archive_copy_is_requeued_without_the_batch_host(tmp_path, monkey
     assert (tmp_path / "requeued").exists()
 
 
+@pytest.mark.parametrize(
+    ("arguments", "is_requeued"),
+    [
+        (["--stop-at-step", "10"], False),
+        (["--stop-at-step=10", "--create"], False),
+        (["--stop-at-step", "1"], True),
+        (["--", "--stop-at-step", "10"], True),
+    ],
+)
+def test_job_is_not_requeued_at_its_stop_step(tmp_path, monkeypatch, arguments, is_requeued):
+    log = tmp_path / "runs" / "job" / "node-1" / "events.jsonl"
+    log.parent.mkdir(parents=True)
+    event = msgspec.json.encode({"event": "outcome", "state": "stopped", "committed_step": 10})
+    srun = f"echo {shlex.quote(event.decode())} >{log}; {PROGRAMS['srun']}"
+    monkeypatch.setitem(PROGRAMS, "srun", srun)
+    assert run_script(tmp_path, "75 75", *arguments).returncode == 75
+    assert (tmp_path / "requeued").exists() == is_requeued
+
+
 def test_cancelled_job_is_not_requeued(tmp_path):
     run_script(tmp_path, "75 75", JOB_FIELDS="JobState=COMPLETING Reason=None")
     assert not (tmp_path / "requeued").exists()
@@ -141,7 +160,6 @@ def test_last_task_of_a_failed_job_releases_its_nodes(tmp_path, nodes, expected)
     assert (tmp_path / "cancelled").exists() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_nodes_are_released_before_slurm_has_noticed_the_loss_of_the_batch_host(
     tmp_path, monkeypatch
 ):

@@ -1,7 +1,9 @@
 """Connections that never authenticate hold a bounded share of a server's descriptors."""
 
 import asyncio
+import errno
 import resource
+import select
 import socket
 import threading
 from contextlib import ExitStack, suppress
@@ -9,7 +11,8 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from stepmark.exchange.listener import ExchangeListener
-from stepmark.transport import handshake
+from stepmark.transport import handshake, streams
+from stepmark.transport.admission import IdleLimiter
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import connect, create_listener
 from stepmark.transport.streams import serve_channels
@@ -77,3 +80,37 @@ def test_server_that_closes_as_a_connection_arrives_logs_no_error(caplog):
     assert not [
         record for record in caplog.records if not record.name.startswith("stepmark.storage")
     ]
+
+
+def test_oldest_idle_connection_is_closed_at_half_of_the_descriptor_limit(monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (4, 4))
+    limiter, clients = IdleLimiter(), []
+    with ExitStack() as stack:
+        for _ in range(3):
+            client, server = map(stack.enter_context, socket.socketpair())
+            clients.append(client)
+            stack.enter_context(limiter.register_connection(server))
+        assert select.select(clients, [], [], 0)[0] == clients[:1]
+
+
+def test_server_names_the_descriptor_limit_once(monkeypatch, caplog):
+    errors = [OSError(errno.EMFILE, "Too many open files")] * 3
+
+    async def serve_until_errors_end():
+        async def accept_connection(_):
+            if errors:
+                raise errors.pop()
+            has_ended.set()
+            await asyncio.Event().wait()
+
+        has_ended = asyncio.Event()
+        monkeypatch.setattr(streams, "_accept_connection", accept_connection)
+        async with (
+            asyncio.TaskGroup() as tasks,
+            await serve_channels(socket.socket(), CREDENTIALS, None, tasks),
+        ):
+            await has_ended.wait()
+
+    asyncio.run(serve_until_errors_end())
+    (message,) = caplog.messages
+    assert "RLIMIT_NOFILE (ulimit -n)" in message
