@@ -902,3 +902,8 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 | The simulator's `SignalledCommand` | Like the launcher, it sends no direct request while the relay has a status. |
 | `test_lease_renewal.py`, `test_polled_status.py` | Their stubs are a connection object and a real status. No assertion has changed. |
 | `test_every_port_refuses_unauthenticated_and_malformed_frames` | It damaged a frame by setting its last byte to 0, which that byte now is. It flips a bit instead. |
+
+## The launcher's watchdog
+
+`test_helpers_end_if_their_launcher_and_agent_are_killed_together` was an expected failure that gave one helper 1 s to be reaped. Only the init process can reap it, and may take longer.
+Like its neighbours, it now requires both helpers to have exited within 30 s.

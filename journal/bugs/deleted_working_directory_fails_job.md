@@ -1,5 +1,3 @@
-Status: open
-
 # A replaced working directory fails the job at a later recovery, without a cause
 
 **Found by** the tester of guards, a model.
@@ -15,4 +13,9 @@ directory from their agent.
 
 **Elsewhere.** `Path.cwd()` in `worker/program.py`, `_compute_version_3_code_digest`.
 
-**Test.** `tests/known_bugs/guards/deleted_working_directory_fails_job.py`, an expected failure. No fix has been tried.
+**Fix.** Each new process, and a standby at its assignment, enters the directory that now has the deleted one's path. The code's fingerprint guards
+against another checkout. If no such directory exists, the job's or the command's error names it.
+
+**Test.** `tests/unit/launch/test_disk_faults.py`. The script holds.
+
+**Cost.** None.

@@ -1,5 +1,3 @@
-Status: open
-
 # `node` exits on a full disk, so the job stays down after the space is freed
 
 **Found by** the tester of the core, a model.
@@ -12,4 +10,11 @@ Status: open
 **Cause.** (by reading): `launch/plan.py` writes a new lease file (`reader/lease.py`) and `launch.json` before any node starts, and does not retry.
 `write_job_id` tolerates the same error.
 
-**Test.** `tests/known_bugs/disks/full_disk_refuses_restart.py`, an expected failure. No fix has been tried.
+**Fix.** An empty lease file holds its number, and a machine starts with its earlier `launch.json`. Each renewal of the lease tries to write both. Its
+storage node reports the full disk.
+
+**Test.** `test_machine_starts_on_a_full_disk_and_writes_its_files_later`. The script holds.
+
+**Cost.** Until then, another host that shares the directory takes the lease for expired.
+
+**Left.** A local `run`, and a disk that cannot create even an empty file, still exit 1. The error names the path.

@@ -1,5 +1,3 @@
-Status: open
-
 # One hung disk stops a job without spares for good, if its ranks print
 
 **Found by** the tester of the core, a model.
@@ -16,4 +14,11 @@ worker. Errors are handled, stalls are not. 2. `recovery/attribution.py:list_qua
 machine whose rank is a straggler each time is quarantined, but never loses that rank to an extra agent. (By reading, the same holds for a job that
 writes its own file to that disk.)
 
-**Test.** `tests/known_bugs/disks/hung_disk_blocks_prints.py`, an expected failure. No fix has been tried.
+**Fix.** One thread of the agent writes the logs. A print waits for it as before, unless a write has taken 1 s. Up to 16 MiB then wait in memory, and
+later lines reach only the command's output. The log names the gap.
+
+**Test.** `test_prints_go_on_while_the_log_hangs_and_the_log_names_its_gap`. The script holds.
+
+**Cost.** One handover between threads for each read of the pipe.
+
+**Left.** The second cause, which needs a job that itself writes to the hung disk. It was found only by reading.

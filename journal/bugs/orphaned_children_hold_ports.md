@@ -7,10 +7,9 @@
 **Fix.** An agent's parent-death signal is SIGCONT, which also wakes a stopped process. Its handler kills all
 [descendants](session_child_survives_agent_kill.md), and then the agent. A forked child also closes the agent's listening socket.
 
-**Remaining case.** If the launcher and the agent are killed together and the children are not, these survive with the
-snapshot buffers, but without the port. `MADV_DONTFORK` is unsafe, since a child's `mmap` object may later unmap a reused address.
+If the launcher and the agent are killed together, a watchdog kills the children (`launch/watchdog.py`). It is a shell that waits on a pipe of the
+launcher. `MADV_DONTFORK` would only free the buffers, and is unsafe, since a child's `mmap` object may later unmap a reused address.
 
-**Test.** `tests/cluster/faults/test_child_processes.py`. The script holds, also with `--sighup`. The remaining case
-is an expected failure there.
+**Test.** `tests/cluster/faults/test_child_processes.py`. The script holds, also with `--sighup`.
 
-**Cost.** An agent outlives its launcher by one scan of `/proc`.
+**Cost.** An agent outlives its launcher by one scan of `/proc`. Each launcher has one idle shell. An image without `/bin/sh` has no watchdog.

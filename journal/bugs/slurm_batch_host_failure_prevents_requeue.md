@@ -12,5 +12,5 @@ removed the batch host from it.
 
 **Cost.** Such a job shows as `CANCELLED`.
 
-**Remaining case.** If it ends before Slurm has noticed the loss, its nodes stay allocated until the time limit. The same file has
-an expected failure.
+**Before Slurm has noticed the loss.** The batch script counts up in a file each second. A task that would cancel the allocation does so too if that
+count stands still for 15 s. So a task exits up to 1 s later. This part has run only with the stand-ins.

@@ -1,5 +1,3 @@
-Status: open
-
 # Slurm requeues a job with `--stop-at-step` without end
 
 **Found by** the tester of assumptions, a model.
@@ -15,4 +13,9 @@ finished, and a requeue repeats the option. Dropping the option would be wrong t
 
 **Elsewhere.** By reading: Any other exit 75 without progress, and any supervisor that restarts on 75.
 
-**Test.** `tests/known_bugs/assumptions/slurm_requeues_stop_at_step.py`, an expected failure. No fix has been tried.
+**Fix.** The script does not requeue a launch that has logged a stop at the step of its `--stop-at-step`. The exit code stays 75, which the manual
+promises.
+
+**Test.** `test_job_is_not_requeued_at_its_stop_step`. The script holds.
+
+**Cost.** A failed last archive copy at that step is not repeated by a requeue.

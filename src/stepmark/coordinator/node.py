@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import math
 import random
 import socket
 import threading
@@ -22,6 +23,7 @@ from stepmark.coordinator.spool import DiskSpool
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig, NodeConfig
 from stepmark.protocol.control import (
+    FINAL_STATES,
     Command,
     CoordinatorList,
     CoordinatorReport,
@@ -47,6 +49,8 @@ READ_BATCH_SECONDS = 0.02
 READ_BATCH_MINIMUM_WORKERS = 64
 GC_THRESHOLDS = (500_000, 2, 2)
 """The first is above the object count of a burst of reports, so that none starts a collection."""
+ACCEPT_ERROR_SECONDS = 10.0
+"""For this long, the status names a failure to accept a connection."""
 OWNER_TIMEOUT_SECONDS = 60.0
 """A later answer of the archive's store is ignored, because it could stop a job in mid-run."""
 Request = MachineReport | StorageReply | CoordinatorReport | Command | StatusRequest | RecordRequest
@@ -82,6 +86,9 @@ def _read_import_source(
 
 
 class CoordinatorNode:
+    _accept_error: tuple[float, str] = (-math.inf, "")
+    """The time and the cause of the last failure to accept a connection."""
+
     def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
         self._config = config
         self._tasks = tasks
@@ -127,7 +134,14 @@ class CoordinatorNode:
             loop = asyncio.get_running_loop()
             threading.Thread(target=self._read_archive_owner, args=(url, loop), daemon=True).start()
         credentials, timeout = self._config.credentials, self._config.job.failure_timeout
-        await serve_channels(listener, credentials, self._serve_channel, self._tasks, timeout)
+        await serve_channels(
+            listener,
+            credentials,
+            self._serve_channel,
+            self._tasks,
+            timeout,
+            self._observe_accept_error,
+        )
         self._tasks.create_task(self._send_heartbeats())
         if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
             self._tasks.create_task(self._batch_reads())
@@ -246,8 +260,7 @@ class CoordinatorNode:
     def _get_polled_status(self, now: float) -> JobStatus:
         """A status takes linear time, and every launcher polls. A pause expires the cached one."""
         if self._polled_status is None or now > self._status_deadline:
-            status = self._machine.get_status(now, include_nodes=False)
-            self._polled_status = self._add_wait_advice(now, status)
+            self._polled_status = self._create_status(now, include_nodes=False)
             self._status_deadline = now + self._config.job.heartbeat_seconds / 2
         return self._polled_status
 
@@ -257,7 +270,7 @@ class CoordinatorNode:
         """The reply claims a quorum only if one has answered since the request."""
         is_confirmed, now = await self._confirm_quorum(), time.monotonic()
         reply = (
-            self._add_wait_advice(now, self._machine.get_status(now, include_nodes=True))
+            self._create_status(now, include_nodes=True)
             if isinstance(request, StatusRequest)
             else self._add_wait_advice(now, self._machine.get_record(now))
         )
@@ -275,6 +288,18 @@ class CoordinatorNode:
                     await self._tick_ended.wait()
                 return True
         return False
+
+    def _observe_accept_error(self, cause: str) -> None:
+        self._accept_error = time.monotonic(), cause
+
+    def _create_status(self, now: float, include_nodes: bool) -> JobStatus:
+        status = self._add_wait_advice(now, self._machine.get_status(now, include_nodes))
+        error_time, cause = self._accept_error
+        if status.state in FINAL_STATES or now - error_time > ACCEPT_ERROR_SECONDS:
+            return status
+        error = f"{self._config.name} cannot accept a connection: {cause}"
+        message = "; ".join(filter(None, (status.message, error)))
+        return msgspec.structs.replace(status, message=message)
 
     def _add_wait_advice(self, now: float, reply: ReplyT) -> ReplyT:
         """A command has no --failure-timeout, and cannot tell a slow leader from a lost one."""

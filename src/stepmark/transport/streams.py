@@ -162,11 +162,13 @@ async def serve_channels(
     handle: Callable[[Channel], Awaitable[None]],
     tasks: asyncio.TaskGroup,
     failure_timeout: float = 0.0,
+    observe_error: Callable[[str], None] = lambda _: None,
 ) -> AsyncExitStack:
     """Run handle for each authenticated connection, as a member of tasks, until the result closes.
 
     asyncio would only log a handler's exception. In the task group, it ends the node, whose state
     the handler may have left half updated. No exception before the authentication does that.
+    observe_error gets the cause of each failure to accept a connection, such as a resource limit.
     """
 
     async def serve_connection(connection: socket.socket, unregister: Callable[[], None]) -> None:
@@ -209,6 +211,8 @@ async def serve_channels(
                     start_serving(await _accept_connection(listener))
             except OSError as error:
                 errors.log_error(error)
+                if message := describe_local_error(error):
+                    observe_error(message)
             await asyncio.sleep(RETRY_SECONDS)
 
     limiter, loop, server = HandshakeLimiter(), asyncio.get_running_loop(), AsyncExitStack()

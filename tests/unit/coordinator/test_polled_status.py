@@ -1,6 +1,7 @@
 """A status takes linear time, so the polls of all launchers must share one."""
 
 import asyncio
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -28,3 +29,13 @@ def test_only_notices_keep_the_cached_status(is_forced, expected_count):
     asyncio.run(node._serve_channel(channel))
     assert node._machine.handle_message.call_count == channel.send.call_count == LAUNCHER_COUNT
     assert node._machine.get_status.call_count == expected_count
+
+
+def test_status_names_a_recent_failure_to_accept_a_connection():
+    node = CoordinatorNode.__new__(CoordinatorNode)
+    node._machine, node._config = Mock(), Mock()
+    node._machine.get_status.return_value = JobStatus(state="waiting")
+    node._observe_accept_error("Too many open files")
+    now = time.monotonic()
+    assert node._create_status(now - 3600, False).message.endswith("Too many open files")
+    assert not node._create_status(now + 3600, False).message
