@@ -24,7 +24,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## Processes and stops
 
-- By reading: `_exit_if_wiped` takes a transient `stat` error for a wiped directory, and restarts the storage node.
 - Seen without a script: a command that starts during a disk error can print `Input/output error` without a path.
 - Seen once each: on overloaded cores, a `torch.distributed` job ran no step for 133 s after a cut link. A cut-off leader still ran 40 s after `stop`.
 - In a model of the assignment, 4 of 4,152 clusters with a cut link and a spare that always fails found no working one in 24 recoveries.
