@@ -303,7 +303,7 @@ def _wait_for_end(
     poller: _StatusPoller,
     observer: Observer,
     is_terminating: threading.Event,
-    keep_serving: bool,
+    keep_serving: bool = False,
 ) -> JobStatus:
     is_created = has_joined = False
     unwritten_job_id = 0
