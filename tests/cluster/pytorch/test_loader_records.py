@@ -2,6 +2,7 @@
 
 import os
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ for name in ("torchdata", "datasets", "webdataset"):
     pytest.importorskip(name)
 
 from stepmark.errors import MismatchError  # noqa: E402
-from stepmark.integrations.torch import named_files, record_variables  # noqa: E402
+from stepmark.integrations.torch import named_files, record_variables, whole_files  # noqa: E402
 from tests.cluster.pytorch.loader_runs import Run, take_snapshot_at  # noqa: E402
 
 IDS = np.arange(50)
@@ -174,6 +175,46 @@ def test_sample_of_named_files_is_bounded(save_file, monkeypatch):
     monkeypatch.setattr(os, "pread", lambda *call: sizes.append(call[1]) or read(*call))
     take_snapshot_at({"dataset": Records(IDS, **{f"list{i}": [path] * 256 for i in range(100)})}, 1)
     assert sum(sizes) == 16 << 20
+
+
+@pytest.mark.parametrize("kind", ["file", "files", "mapping"])
+def test_change_outside_the_sample_is_refused_also_after_a_recovery(save_file, monkeypatch, kind):
+    def create_options(value):
+        (ids := np.arange(200_000))[1500] = value
+        path = save_file(ids)
+        (other := path.with_name("other")).write_text("")
+        values = {
+            "file": path,
+            "files": [other, path, *[other] * 98],
+            "mapping": np.load(path, "r"),
+        }
+        return {"dataset": Records(IDS, source=values[kind])}
+
+    monkeypatch.setattr(record_variables, "MAX_MAPPED_BYTES", 64)
+    snapshot = take_snapshot_at(create_options(0), 5)
+    with monkeypatch.context() as patch:
+        patch.setattr(whole_files, "_digest_segment", None)  # A recovery reads no whole file.
+        context = {"is_own_checkpoint": True, "saved_fingerprint": {"loader": "torchdata 1"}}
+        (recovery := Run(create_options(0), 5, snapshot, **context)).read_until(6)
+    Run(create_options(0), 6, recovery.snapshot).read_until(7)
+    with pytest.raises(MismatchError, match=r"dataset\.source.*--allow-change dataset"):
+        Run(create_options(1), 6, recovery.snapshot).read_until(7)
+
+
+@pytest.mark.parametrize("file_count", [2, 12])
+def test_ranks_read_each_byte_once_and_within_their_budget(tmp_path, monkeypatch, file_count):
+    paths, segments = [str(tmp_path / str(index)) for index in range(file_count)], []
+    for path in paths:
+        Path(path).write_bytes(bytes(10))
+    monkeypatch.setattr(named_files, "START_TIME", float("inf"))
+    monkeypatch.setattr(whole_files, "_SEGMENT_BYTES", 4)
+    monkeypatch.setattr(whole_files, "_digest_segment", lambda *part: segments.append(part) or b"")
+    for rank in range(3):
+        whole_files.WholeFileDigester(rank, 3, lambda *_: None).compute_digest(paths)
+    expected = sorted((path, *part) for path in paths for part in [(0, 4), (4, 4), (8, 2)])
+    assert sorted(segments) == expected
+    monkeypatch.setattr(whole_files, "MAX_RANK_BYTES", 2**17)
+    assert whole_files.WholeFileDigester(0, 1, None).compute_digest(paths) is None
 
 
 def test_file_descriptors_may_differ(save_file):

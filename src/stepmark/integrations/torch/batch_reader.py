@@ -39,6 +39,7 @@ from stepmark.integrations.torch.loader_cursor import (
 )
 from stepmark.integrations.torch.loader_variables import Digests
 from stepmark.integrations.torch.process_seeds import draw_keys
+from stepmark.integrations.torch.record_variables import get_sampled_name
 from stepmark.integrations.torch.variable_monitors import VariableMonitor
 from stepmark.state.codec.generators import get_global_states
 
@@ -229,7 +230,9 @@ class LoaderBatchReader:
     def _forget_records(self, names: Collection[str]) -> None:
         """A variable that changes is a buffer or a cache, whose initial content may be any."""
         digests = self.cursor.record_digests or {}
-        self.cursor.record_digests = {name: digests[name] for name in digests if name not in names}
+        self.cursor.record_digests = {
+            n: digests[n] for n in digests if get_sampled_name(n) not in names
+        }
 
     def _record_report(self, digests: Digests | None) -> None:
         self.process_digests = digests

@@ -83,6 +83,7 @@ class TorchLoader:
         if get_rules_version() >= 3:
             monitor.check_process_copies()
         monitor.digest_records(partial(context.report_progress, "digesting the dataset's rows"))
+        monitor.records.digest_whole_files(context)
         monitor.report_expensive_variables()
         self._reader = LoaderBatchReader(
             self._loader, monitor, self._epochs, self._epoch_steps, self._is_endless

@@ -60,6 +60,8 @@ class LoaderResume:
         self._context = context
         self._report_trial = partial(context.report_progress, "verifying the loader's position")
         self._has_used_loader = False
+        if context.is_own_checkpoint:
+            reader.monitor.records.keep_whole_digests(saved.record_digests or {})
         self._target = self._map_position()
         self._state_digests = reader.monitor.compute_state_digests()
         self._uses_state = self._state_digests != reader.monitor.initial_state_digests

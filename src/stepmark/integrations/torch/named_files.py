@@ -28,6 +28,11 @@ def list_named_files(value: Any) -> list[str]:
     return [] if any(time / 1e9 > START_TIME for _, time in read_versions(paths)) else paths
 
 
+def list_all_paths(value: Any) -> list[str]:
+    """Call it for a value that `list_named_files` accepts."""
+    return list(map(_get_path, value if type(value) in (list, tuple) else [value]))
+
+
 def read_versions(paths: list[str]) -> list[tuple[int, int]]:
     """Return the size and the change time of each of them that exists."""
     versions = []

@@ -15,21 +15,25 @@ import torch
 
 from stepmark.data.array_samples import compute_sample_digest
 from stepmark.data.digests import compute_value_digest
+from stepmark.data.source import InputContext
 from stepmark.encoding import is_library_instance
 from stepmark.integrations.torch.loader_variables import Digests, LoaderVariableReader, is_declared
 from stepmark.integrations.torch.named_files import (
     MAX_VARIABLE_COUNT,
     compute_files_digest,
+    list_all_paths,
     list_named_files,
     read_versions,
 )
 from stepmark.integrations.torch.table_digests import compute_table_digest, is_path, is_table
 from stepmark.integrations.torch.trial_process import ReportProgress
+from stepmark.integrations.torch.whole_files import WholeFileDigester
 from stepmark.worker.user_code import is_job_module
 
 MAX_MAPPED_BYTES = 16 * 2**20
 """What each snapshot reads of all read-only arrays, which may be files of any size."""
 _FILES_SUFFIX = ".<file content>"
+_WHOLE_INFIX = ".<part "
 _MIN_RECORD_COUNT = 16
 _MAX_RECORD_DEPTH = 3
 _NUMERIC_TYPES = (type(None), bool, int, float, bytes, np.number, np.bool_)
@@ -73,6 +77,12 @@ class RecordVariables:
         self.digests |= self._sample_mappings() | {
             name: compute_files_digest(paths) for name, paths in self._files.items()
         }
+        self._named_values = {n: variables[n.removesuffix(_FILES_SUFFIX)] for n in self._files}
+        self._named_values |= {
+            name: array.filename
+            for name, array in self.mapped.items()
+            if array.nbytes > MAX_MAPPED_BYTES // len(self.mapped) and isinstance(array, np.memmap)
+        }
         table_digests: dict[int, int] = {}  # By id: the splits of a dataset share one table.
         for name, table in _find_tables(variables).items():
             if name not in values and not is_declared(name, reader.process_local):
@@ -80,7 +90,36 @@ class RecordVariables:
                     table_digests[id(table)] = compute_table_digest(table, report_progress)
                 self.digests[name] = table_digests[id(table)]
 
+    def digest_whole_files(self, context: InputContext) -> None:
+        """A collective. A recovery compares no files, so it reads none."""
+        values, self._named_values = self._named_values, {}
+        if context.is_own_checkpoint and context.saved_fingerprint:  # A new phase has none.
+            return
+        paths = {name: list_all_paths(value) for name, value in values.items()}
+        summary = b"%d" % compute_value_digest(
+            [(len(p), self.digests[n]) for n, p in paths.items()]
+        )
+        is_shared = len(set(context.all_gather(summary))) == 1
+        rank, rank_count = (context.rank, context.world_size) if is_shared else (0, 1)
+        report_progress = functools.partial(
+            context.report_progress, "digesting the dataset's files"
+        )
+        digester = WholeFileDigester(rank, rank_count, report_progress)
+        for name, variable_paths in paths.items():
+            if (digest := digester.compute_digest(variable_paths)) is not None:
+                self.digests[f"{name}{_WHOLE_INFIX}{rank + 1} of {rank_count}>"] = digest
+
+    def keep_whole_digests(self, saved: Digests) -> None:
+        """Call it in a recovery. Keep the digest of each variable whose sample is unchanged."""
+        self.digests |= {
+            name: digest
+            for name, digest in saved.items()
+            if (sampled := get_sampled_name(name)) != name and sampled in saved
+            if self.digests.get(sampled) == saved[sampled]
+        }
+
     def is_file(self, name: str) -> bool:
+        name = get_sampled_name(name)
         return name in self.mapped or name in self._files
 
     def list_changed_files(self) -> list[str]:
@@ -94,6 +133,11 @@ class RecordVariables:
     def _sample_mappings(self) -> Digests:
         max_bytes = MAX_MAPPED_BYTES // max(len(self.mapped), 1)
         return {name: compute_sample_digest(v, max_bytes) for name, v in self.mapped.items()}
+
+
+def get_sampled_name(name: str) -> str:
+    """Return the name of the sample's digest, if `name` is that of the whole files' digest."""
+    return name.partition(_WHOLE_INFIX)[0]
 
 
 def _find_files(variables: dict[str, Any]) -> dict[str, list[str]]:
