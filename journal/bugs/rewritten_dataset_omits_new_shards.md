@@ -43,4 +43,12 @@ has the other case. `test_shard_that_a_child_process_of_a_step_adds_is_read_or_r
 **Cost.** One system call for each directory. A process that has written beside the shards lists them at each opening in a step.
 
 **Limit.** Without a privilege, the kernel names no other process, so a child looks like a stranger. An object store names no writer at all.
-A container may forbid the call, a network file system may not support it, only 128 processes of a user can have it, and the queue holds 16,384 events between two openings.
+A container may forbid the call, a network file system may not support it, only 128 processes of a user can have it.
+
+**Third fix.** A thread empties the kernel's queue, which dropped the events after the first 16,384. Where fanotify cannot watch a wildcard's
+directories, a step's first opening of it installs an audit hook. That sees the files which Python code creates from then on, but not those of
+PyArrow or another native writer. Counting every write of an unknown origin as the job's own is the failed attempt above.
+
+**Tests.** `test_shard_that_a_step_adds_after_many_other_files_is_refused` and `test_shard_that_a_step_adds_is_refused_without_fanotify`.
+
+**Cost.** The hook raises a call of `id` from 54 to 367 ns (one run of `timeit` on a loaded machine), which slows the snapshots of many small objects.

@@ -38,3 +38,21 @@ files was rejected by reasoning, since it takes an epoch's reads at each start. 
 
 **Test.** The cases `file`, `files`, `dict` and `objects` of `test_change_of_records_that_are_not_read_again_is_refused`. **Cost.** Each
 process reads up to 16 MiB more, and each snapshot makes up to 1,024 `stat` calls.
+
+## Whole files
+
+Each launch now digests every byte of the named files, and of a large `numpy.memmap` (`whole_files.py`). Ranks that name the same files divide
+them. A recovery reads none, and keeps the checkpoint's digests. A variable is left to its sample once a rank's share would exceed 4 GiB, where
+each file counts 64 KiB more.
+
+| One rank, one run each, on a loaded machine | In the page cache | Evicted from it |
+|---|---|---|
+| 4 files of 256 MiB | 0.11 s | 0.37 s |
+| 20,000 files of 30 kB | 0.57 s | 5.6 s |
+
+**Why there is a budget.** At the second row's rate, a million small files would delay one rank's first step by 5 minutes (projected). A digest
+that is cached by each file's times saves nothing at the first launch, or where each launch copies the data to a local disk. Comparing only the
+times would refuse every such copy.
+
+**Test.** `test_change_outside_the_sample_is_refused_also_after_a_recovery`. **Cost.** The table's times at each launch, and one `all_gather`. A job
+that rewrites a file of a list outside the sample is now refused at its next launch, until it lists that variable in `process_local`.

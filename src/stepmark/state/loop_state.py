@@ -176,6 +176,10 @@ class LoopState:
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
 
+    def record_attributes(self) -> None:
+        """Call it if `list_verified_objects` has changed, before any restore."""
+        self._resets = AttributeResets(self._origins.attributes, self._origins.target.graph)
+
     def restore_resized(
         self, parts: OldParts, context: ResizeContext, thread_count: int
     ) -> list[object]:

@@ -15,7 +15,7 @@ import pytest
 
 from stepmark.data import JsonlDataset
 from stepmark.data.index import indexing, spare_copies, written_files
-from stepmark.data.index.own_writes import _read_handle, own_writes
+from stepmark.data.index.own_writes import _LIBC, _read_handle, own_writes
 from stepmark.errors import DataError, UsageError
 from stepmark.quorum.file_lists import ListingTotals
 from tests.unit.data.support import (
@@ -349,6 +349,34 @@ def test_shard_that_a_step_adds_in_another_way_is_refused(tmp_path, read_in_step
         os.close(ctypes.CDLL(None).creat(bytes(path), 0o600))
     else:
         getattr(os, method)(other, path)
+    with pytest.raises(UsageError, match="Pass the list of the paths"):
+        read_in_step()
+
+
+@needs_fanotify
+@pytest.mark.usefixtures("require_fanotify_group")
+def test_shard_that_a_step_adds_after_many_other_files_is_refused(tmp_path, read_in_step):
+    for index in range(17_000):
+        (path := tmp_path / f"{index}.txt").touch()
+        path.unlink()
+    (tmp_path / "1.jsonl").write_text("2\n")
+    with pytest.raises(UsageError, match="Pass the list of the paths"):
+        read_in_step()
+
+
+@pytest.mark.parametrize("writer", ["open", "rename", "stranger"])
+def test_shard_that_a_step_adds_is_refused_without_fanotify(tmp_path, monkeypatch, request, writer):
+    monkeypatch.setattr(_LIBC, "fanotify_init", lambda *_: -1)
+    own_writes.close()
+    request.addfinalizer(own_writes.close)
+    read_in_step = request.getfixturevalue("read_in_step")
+    assert read_in_step() == [1]
+    (other := tmp_path / "other").write_text("2\n")
+    if writer == "stranger":
+        subprocess.run(["cp", other, tmp_path / "1.jsonl"], check=True)
+        assert read_in_step() == [1]
+        return
+    other.rename(tmp_path / "1.jsonl") if writer == "rename" else (tmp_path / "1.jsonl").touch()
     with pytest.raises(UsageError, match="Pass the list of the paths"):
         read_in_step()
 

@@ -17,6 +17,7 @@ _Version = tuple[int, int] | None
 
 # By cache path and file path. The versions in an index may be those of another machine's copy.
 _local_versions: dict[Path, dict[str, _Version]] = {}
+_unwatched_roots: set[str] = set()
 _loop_times: list[float] = []
 """When this process began and ended each of its loops."""
 
@@ -33,9 +34,10 @@ def check_step_output(context: InputContext, key: str, files: ShardFiles) -> Non
     """
     if not _loop_times or files.is_remote:
         return
+    _audit_unwatched_roots(files)
     file_list = find_launch_list(context, key)
     is_older = bool(file_list and file_list.content_digest)  # The files preceded the job.
-    if is_older and not own_writes.read_entries():
+    if is_older and not own_writes.has_any_write():
         return
     try:
         listed = files.list_files()
@@ -75,7 +77,16 @@ def watch_directories(files: ShardFiles, index: ShardIndex) -> None:
     if not files.is_remote and names != files.patterns:
         directories = {name.rpartition("/")[0] for name in names}
         parents = {str(parent) for name in directories for parent in PurePosixPath(name).parents}
-        own_writes.watch_directories(files.root + name for name in directories | parents)
+        if not own_writes.watch_directories(files.root + name for name in directories | parents):
+            _unwatched_roots.add(files.root)
+        own_writes.start_reader()
+        _audit_unwatched_roots(files)
+
+
+def _audit_unwatched_roots(files: ShardFiles) -> None:
+    """Only a job whose steps open such a wildcard pays for the audit hook."""
+    if len(_loop_times) % 2 == 1 and files.root in _unwatched_roots:
+        own_writes.start_auditing()
 
 
 def track_written_files(cache_path: Path, files: ShardFiles, index: ShardIndex) -> None:
