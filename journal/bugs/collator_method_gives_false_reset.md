@@ -10,8 +10,11 @@ Status: fixed
 **Cause.** Until it is opened, a `TorchLoader` also lists the state's objects as verified. The attributes had the digest of an exempt value at
 `worker.steps`, and their own at the first batch, which counted as an assignment in between.
 
-**Fix.** The first reading is repeated once the loader is open.
+**Failed attempt.** Repeating the first reading once the loader was open let the job finish, but no checkpoint resumed. The loader also reached the
+Trainer's callbacks through the module, so `ModelCheckpoint` seemed to have a changed function, and lost all its attributes.
+
+**Fix.** The loader's search stops at the state's objects from the start.
 
 **Test.** `test_job_continues_after_a_stop_inside_an_update_with_other_callbacks`. The tester's script holds.
 
-**Cost.** One more digest of the attributes when a `TorchLoader` opens.
+**Cost.** One more walk of the state before a `TorchLoader` opens.

@@ -21,8 +21,15 @@ arguments and closure, where a cell counts by its value only if nothing can assi
 are restored if each is or equals one of its initial hooks (`state/torch/hook_tables.py`), and so are their handles, with which a model with a PEFT
 adapter removes them.
 
-**Why not every hook.** The manual lets a job add its hook again in the first step after a resume. A restore of that hook would apply it twice. A job
-that repeats a hook which is also an initial one in that way now has this defect, and only the replay check notices it.
+**Other hooks.** A named function of the job and a method of an object of the state are restored too. A lambda or closure that a step creates is not,
+because a checkpoint holds no code.
+
+**Failed attempt.** The first version restored a hook whose handle was a listed variable. The resumed step then removed the initial hook instead,
+and applied the new one twice. Now a table is restored only if the snapshot has all of its live handles. A job may also add its hook again in the
+first step, as the manual advises, so a restored function or method gives way to an equal one in that step.
+
+**Limit.** If the steps add one such hook twice, and a resume begins with the second addition, the first is lost, as it was before. The replay
+check notices that. A job that repeats an initial hook once in each process, and keeps no handle, gets it once more after each resume.
 
 **Test.** `tests/unit/state/test_changed_structure.py`, and the row `streamed_evaluation` of `test_option_table.py`. The script holds. TRL is not
 installed, so it was not run.

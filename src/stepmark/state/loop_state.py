@@ -176,10 +176,6 @@ class LoopState:
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
 
-    def record_attributes(self) -> None:
-        """Call it if `list_verified_objects` has changed, before any restore."""
-        self._resets = AttributeResets(self._origins.attributes, self._origins.target.graph)
-
     def restore_resized(
         self, parts: OldParts, context: ResizeContext, thread_count: int
     ) -> list[object]:
@@ -268,7 +264,7 @@ class LoopState:
 
         def iterate_batches() -> Iterator[BatchT]:
             self.start_loop(get_iterator())
-            while self._saved_callables or self._gradient_guard:
+            while self._saved_callables or self._gradient_guard or self._hook_tables.restored_hooks:
                 has_step = yield from self._yield_step(batches)
                 self.check_first_step()
                 if not has_step:
@@ -314,6 +310,7 @@ class LoopState:
         if guard := self._gradient_guard:
             guard.end_step()
             self._gradient_guard = guard if guard.list_missing_keys() else None
+        self._hook_tables.end_first_step()
         if saved_callables := self._saved_callables:
             self._saved_callables = {}
             owners = self._origins.list_owners(self._read_state().graph)
@@ -359,7 +356,13 @@ class LoopState:
         structure.started_loaders = list_started_loaders(self._loaders)
         owners = self._origins.list_owners(graph)
         callables = list_callables(owners)
-        structure.hook_layouts = self._hook_tables.describe_layouts(owners)
+        saved_objects = itertools.chain(
+            graph.objects, self._origins.attributes.opaque_objects.values()
+        )
+        structure.hook_layouts = self._hook_tables.describe_layouts(owners, saved_objects)
+        self.named_code = (
+            self.code_finder.list_names(structure) if structure.hook_layouts else self.named_code
+        )
         for path in structure.hook_layouts:
             callables[path][1:] = self._hook_tables.list_initial_hooks(path)
         paths = list_unverified_paths(callables, self._known_callables)
@@ -544,9 +547,11 @@ class LoopState:
         self.lost_names += itertools.filterfalse(self.declarations.covers_name, reset_names)
         self._known_callables = list_callables(owners := self._origins.list_owners(graph))
         self._initial_callables = describe_callables(self._known_callables)
-        self._hook_tables = HookTables(owners)
+        self._hook_tables = HookTables(owners, self._origins.find_path)
         for path, layout in self._saved_hook_layouts.items():
-            if not self._hook_tables.restore_layout(path, owners.get(path), layout):
+            if not self._hook_tables.restore_layout(
+                path, owners.get(path), layout, self._origins.objects
+            ):
                 self.lost_names.append(f"state/{path}{HOOKS_SUFFIX}")
         if self._saved_digests is not None:
             differing_names = self._saved_check.list_differing_names(self._saved_digests)
@@ -555,6 +560,13 @@ class LoopState:
         self._block_users = BlockUsers(self._check.scopes, self._placeholders)
         self._placeholders = {}
         self._origins.release_objects()
+
+
+def create_member_finder(state: object) -> Callable[[object], str | None]:
+    """Like `LoopState.create_origin_finder`, before the objects have origins."""
+    graph = Target(state).graph
+    member_ids = {id(member) for owner in graph.owners for member in owner.members.values()}
+    return lambda value: "" if id(value) in graph.references or id(value) in member_ids else None
 
 
 def _add_loop_package(job: JobContext, loop_module: str) -> JobContext:

@@ -389,8 +389,6 @@ class StepLoop(Generic[BatchT]):
             create_origin_finder=self._state.create_origin_finder,
         )
         self._source.open(context)
-        if hasattr(self._source, "list_verified_objects"):  # It now omits the state's objects.
-            self._state.record_attributes()
         fingerprint = self._source.get_fingerprint() | describe_rules_version()
         if context.sampler_version > 1:  # With any source, the job may also iterate over a Loader.
             fingerprint = fingerprint | {"sampler_version": str(context.sampler_version)}

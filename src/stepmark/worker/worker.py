@@ -1,5 +1,6 @@
 """The object that the user's function receives."""
 
+import functools
 import time
 from collections import ChainMap
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -15,7 +16,7 @@ from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.nested import ROOT_PATH, list_nodes, replace_leaves
 from stepmark.protocol.metric_records import MetricRecord
 from stepmark.state.codec.placeholders import check_placeholder_error
-from stepmark.state.loop_state import LoopState
+from stepmark.state.loop_state import LoopState, create_member_finder
 from stepmark.state.resharding.request import ReshardFunctions
 from stepmark.state.torch.sharding import reshard_modules
 from stepmark.state.variables.declarations import Declarations
@@ -254,18 +255,20 @@ class Worker:
         require_static_shapes(options.process_local)
         reshard_modules()
         program = "{args} {code}".format_map(session.assignment.environment)
-        list_verified = getattr(source, "list_verified_objects", tuple)
+        list_verified = getattr(source, "list_verified_objects", lambda _: ())
+        get_member_finder = functools.cache(lambda: create_member_finder(state))
         loop_state = LoopState(
             state,
             program,
             is_job_module,
             Declarations(tuple(options.process_local), covers_all=not options.save_variables),
-            lambda: [*list_verified(), *framework_objects],
+            lambda: [*list_verified(get_member_finder), *framework_objects],
             session.accepted_changes,
             loop_module,
             get_rules_version(),
         )
         self._loop = StepLoop(session, loop_state, source, options, self._loop)
+        get_member_finder.cache_clear()  # It would keep the initial arrays alive.
         return self._loop, loop_state
 
     def _check_in_step(self, method: str) -> None:

@@ -120,6 +120,67 @@ def test_steps_may_repeat_an_initial_hook(removes_hooks, capsys):
     assert "warning" not in capsys.readouterr().err
 
 
+def double_output(module, inputs, output):
+    return 2 * output
+
+
+class HookCallback:
+    def __init__(self):
+        self.call_count, self.handle = 0, None
+
+    def shift_input(self, module, inputs, options):
+        self.call_count += 1
+        return (inputs[0] + self.call_count,), options
+
+    def scale_gradient(self, module, input_gradients, output_gradients):
+        return (input_gradients[0] * self.call_count,)
+
+    def state_dict(self):
+        return {}
+
+    def load_state_dict(self, saved):
+        pass
+
+
+def test_steps_may_add_and_remove_functions_and_methods_as_hooks(capsys):
+    def run_job(worker):
+        model, callback, outputs = nn.Sequential(nn.Linear(2, 2)), HookCallback(), []
+        for step in worker.steps({"model": model, "callback": callback, "outputs": outputs}):
+            if step == 0:
+                callback.handle = model[0].register_forward_pre_hook(
+                    callback.shift_input, with_kwargs=True
+                )
+            if step == 1:
+                model.register_forward_hook(double_output)
+                model[0].register_full_backward_hook(callback.scale_gradient)
+            if step == 4:
+                callback.handle.remove()
+            (output := model(inputs := torch.ones(2, requires_grad=True))).sum().backward()
+            outputs.append((output.tolist(), inputs.grad.tolist()))
+        return outputs
+
+    check_job(run_job)
+    assert "warning" not in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("has_handle", [False, True])
+def test_hook_that_the_first_step_adds_again_is_applied_once(has_handle):
+    def run_job(worker):
+        model, outputs, is_added = nn.Linear(2, 2), [], False
+        handle = model.register_forward_hook(double_output) if has_handle else None
+        state = {"model": model, "outputs": outputs}
+        for _ in worker.steps(state, process_local=["is_added", "handle"]):
+            if has_handle:
+                handle.remove()
+                handle = model.register_forward_hook(double_output)
+            elif not is_added:
+                is_added = bool(model.register_forward_hook(double_output))
+            outputs.append(model(torch.ones(2)).tolist())
+        return outputs, len(model._forward_hooks)
+
+    check_job(run_job)
+
+
 def test_hook_with_another_closure_is_not_restored_as_an_initial_one():
     def run_job(worker):
         model = nn.Linear(2, 2)

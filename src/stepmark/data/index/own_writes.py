@@ -68,10 +68,12 @@ class OwnWrites:
             self._audited_paths = set()
         if not self._has_audit_hook:
             self._has_audit_hook = True
-            sys.addaudithook(lambda name, args: name in _PATH_INDEXES and self._audit(name, args))
+            sys.addaudithook(self._record_event)
 
-    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if self._audited_paths is not None and (event != "open" or arguments[2] & os.O_CREAT):
+    def _record_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in _PATH_INDEXES or self._audited_paths is None:
+            return
+        if event != "open" or arguments[2] & os.O_CREAT:
             with contextlib.suppress(TypeError, OSError, ValueError):  # It may be a descriptor.
                 self._audited_paths.add(_resolve_entry(arguments[_PATH_INDEXES[event]]))
 

@@ -12,7 +12,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 from stepmark.data.arguments import check_integer, check_strings
 from stepmark.data.batch import Batch
 from stepmark.data.rules import get_rules_version
-from stepmark.data.source import EndOfInput, InputContext
+from stepmark.data.source import EndOfInput, FindOrigin, InputContext
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.batch_reader import LoaderBatchReader, get_length
 from stepmark.integrations.torch.compat.endless_epochs import RELEASED_DEFAULTS
@@ -155,13 +155,20 @@ class TorchLoader:
         with self._use_reader() as reader:
             return reader.save_cursor()
 
-    def list_verified_objects(self) -> list[object]:
-        """Return the objects whose changes a resume reproduces, or refuses by name."""
+    def list_verified_objects(
+        self, create_origin_finder: Callable[[], FindOrigin] | None = None
+    ) -> list[object]:
+        """Return the objects whose changes a resume reproduces, or refuses by name.
+
+        Before `open`, `create_origin_finder` keeps the search out of the state's objects.
+        """
         # The check of the loop's variables follows code to modules that the loader does not use.
         code_types = (type, FunctionType, ModuleType)
         monitor = self._reader.monitor if self._reader else None
-        objects = (monitor or VariableMonitor(self._loader, self._process_local)).objects
-        return [value for value in objects if not issubclass(type(value), code_types)]
+        monitor = monitor or VariableMonitor(
+            self._loader, self._process_local, create_origin_finder
+        )
+        return [value for value in monitor.objects if not issubclass(type(value), code_types)]
 
     def close(self) -> None:
         self._invalidate_batch()

@@ -25,7 +25,11 @@ def list_named_files(value: Any) -> list[str]:
         return []
     indexes = np.linspace(0, len(items) - 1, min(len(items), _MAX_FILE_COUNT), dtype=int)
     paths = [_get_path(items[index]) for index in indexes]
-    return [] if any(time / 1e9 > START_TIME for _, time in read_versions(paths)) else paths
+    return [] if any(is_newer_than_process(time) for _, time in read_versions(paths)) else paths
+
+
+def is_newer_than_process(change_time_ns: int) -> bool:
+    return change_time_ns / 1e9 > START_TIME
 
 
 def list_all_paths(value: Any) -> list[str]:

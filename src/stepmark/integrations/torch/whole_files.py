@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import xxhash
 
-from stepmark.integrations.torch import named_files
+from stepmark.integrations.torch.named_files import is_newer_than_process
 from stepmark.integrations.torch.trial_process import ReportProgress
 
 MAX_RANK_BYTES = 4 * 2**30
@@ -53,7 +53,7 @@ class WholeFileDigester:
             try:
                 status = os.stat(path)
                 size = status.st_size if stat.S_ISREG(status.st_mode) else 0
-                if status.st_ctime > named_files.START_TIME:
+                if is_newer_than_process(status.st_ctime_ns):
                     yield None
             except (OSError, ValueError):
                 pass

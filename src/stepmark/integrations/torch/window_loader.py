@@ -6,7 +6,7 @@ from dataclasses import replace
 from typing import Any
 
 from stepmark.data.batch import Batch
-from stepmark.data.source import EndOfInput, InputContext
+from stepmark.data.source import EndOfInput, FindOrigin, InputContext
 from stepmark.errors import DataError, MismatchError
 from stepmark.integrations.torch.batch_reader import NO_IDS
 from stepmark.integrations.torch.loader import TorchLoader
@@ -75,8 +75,8 @@ class WindowLoader:
     def save_generators(self) -> Callable[[], None]:
         return self._loader.save_generators()
 
-    def list_verified_objects(self) -> list[object]:
-        return self._loader.list_verified_objects()
+    def list_verified_objects(self, create_origin_finder: Callable[[], FindOrigin]) -> list[object]:
+        return self._loader.list_verified_objects(create_origin_finder)
 
     def close(self) -> None:
         self._loader.close()

@@ -4,7 +4,7 @@ import dis
 import functools
 import sys
 from collections.abc import Hashable
-from types import CellType, CodeType, FunctionType
+from types import CellType, CodeType, FunctionType, MethodType
 from typing import Any
 
 _SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
@@ -12,9 +12,11 @@ _SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
 
 def compute_function_key(value: Any, depth: int = 4) -> Hashable:
     """Return a key that two live objects share only if either can replace the other."""
-    cls = type(value)
+    cls: Any = type(value)
     if cls in _SCALAR_TYPES:
         return cls, repr(value)
+    if cls is MethodType:
+        return id(value.__self__), id(value.__func__)
     if not depth or cls not in (functools.partial, FunctionType) or vars(value):
         return id(value)
     if cls is functools.partial:

@@ -93,11 +93,15 @@ class OptimizerContainer(msgspec.Struct, array_like=True, gc=False):
 
 
 class HookEntry(msgspec.Struct, array_like=True, gc=False):
-    """A hook of a module, which is or equals the one at `index` in its initial table."""
+    """A hook of a module."""
 
-    index: Index
+    # In its initial table, that of the hook which it is or equals.
+    index: Index | None
     # None for the initial hook itself.
     hook_id: Index | None
+    # Without an index: the origin of its function, or that of an object and the name of a method.
+    source: list[str] = []
+    options: list[bool] = []
 
 
 class Change(msgspec.Struct, array_like=True, gc=False):
@@ -185,7 +189,7 @@ class Structure(_CommonFields):
     loop_location: str = ""
     # By the origin of a tensor whose gradient a resize has dropped, its key path in `reshard`.
     missing_gradients: dict[str, str] = {}
-    # By key path and table, the hooks of each module whose steps have removed or repeated some.
+    # By key path and table, the hooks of each module whose steps have added or removed some.
     hook_layouts: dict[str, dict[str, list[HookEntry]]] = {}
     # Like `step_numbers`, for small containers and arrays, encoded as for a broadcast.
     step_values: dict[str, bytes] = {}

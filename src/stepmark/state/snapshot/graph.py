@@ -90,7 +90,6 @@ class Graph:
         # While attributes are added: the ids of their owners, and the packages of those classes.
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
-        self._owner_members: list[Any] = []
         # By id of their root, the names of the submodules that are saved with all their fields.
         self.added_names: dict[int, list[str]] = {}
         # By id of such a submodule, its fields, and then the reference to its node.
@@ -189,7 +188,7 @@ class Graph:
 
     def _enter_owner(self, owner: Owner) -> set[int]:
         """Treat the following values as attributes of `owner`. Return the ids of its members."""
-        self._owner_members = members = list(owner.members.values())
+        members = owner.members.values()
         self._owner_ids = set(map(id, members))
         self._owner_packages = set(map(instances.get_package, set(map(type, members)))) - {"torch"}
         return self._owner_ids
@@ -353,8 +352,11 @@ class Graph:
             parts = [value.func, value.args, value.keywords]
             return self._describe_container("value", (), parts, instances.PARTIAL_NAME)
         if type(value) is containers.find_class("torch.utils.hooks:RemovableHandle"):
-            arguments = split_handle(value, self._owner_members)
-            return self._describe_parts("hook handle", arguments) if arguments else None
+            members = (member for owner in self.owners for member in owner.members.values())
+            if arguments := split_handle(value, members):
+                module, *others = arguments
+                reference = self._added_references.get(id(module)) or self.add_reference(module)
+                return Composite("hook handle", [reference, *others])
         return None
 
     def _add_submodule(self, module: Any) -> tuple[int]:
@@ -377,10 +379,10 @@ class Graph:
             return []  # The restore reports the difference.
         self.added_names[id(owner.root)] = list(added)
         self._added_fields |= fields
-        outer = self._owner_ids, self._owner_members, self._owner_packages
+        outer = self._owner_ids, self._owner_packages
         self._enter_owner(owner)
         item = self._add_value(children)
-        self._owner_ids, self._owner_members, self._owner_packages = outer
+        self._owner_ids, self._owner_packages = outer
         return [item]
 
     def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:

@@ -28,6 +28,9 @@ class NamedCodeFinder:
             elif origin.startswith("<before "):  # In version 2, a path from a variable.
                 is_code = any(n.kind == "reference" for n in structure.nodes[index : index + 1])
                 names |= {origin.partition(">")[2]} if is_code or ".__" in origin else set()
+        for layout in getattr(structure, "hook_layouts", {}).values():
+            sources = (entry.source for entries in layout.values() for entry in entries)
+            names |= {".".join(source).removeprefix("<code>") for source in sources if source}
         # A special attribute, such as __globals__, leads out of the job's data.
         names |= {c.path for c in getattr(structure, "changes", ()) if ".__" in c.path}
         return sorted(name.replace(":", ".") for name in names - self._known_names)

@@ -1,10 +1,14 @@
-"""Restores the hooks of a module whose steps remove its initial hooks, or add equal ones.
+"""Restores the hooks that steps have added to a module, or removed from it.
 
-Any other hook is not restored, because a resumed job may add it again in its first step.
+A hook must equal an initial one of that module, or be a named function of the job or a method of an
+object of the state. A resume cannot restore other hooks, so its first step must add them again.
 """
 
 import sys
-from collections.abc import Hashable
+import weakref
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable
+from types import FunctionType, MethodType
 from typing import Any
 
 from stepmark.state.codec.function_keys import compute_function_key
@@ -19,93 +23,219 @@ OPTION_TABLES = {
 }
 """For each table of hooks, the tables that hold their options by the same ids."""
 HookLayout = dict[str, list[HookEntry]]
+_Table = dict[int, tuple[Hashable, tuple[bool, ...]]]
+"""By id, the key and the options of each hook."""
+
+
+class _RestoredHook:
+    """In the first step, it gives way to an equal hook with which the job repeats its change."""
+
+    def __init__(self, table: dict[int, Any], hook_id: int, hook: Any) -> None:
+        self.table, self.hook_id, self.hook = table, hook_id, hook
+
+    def __call__(self, *arguments: Any) -> Any:
+        return None if self.is_replaced() else self.hook(*arguments)
+
+    def is_replaced(self) -> bool:
+        return any(hook == self.hook for hook in self.table.values())
 
 
 class HookTables:
     """Created at the request for the first batch. Each `owners` has the objects by key path."""
 
-    def __init__(self, owners: dict[str, Any]) -> None:
-        self._initial = {
-            path: {name: _read_table(owner, name) for name in OPTION_TABLES}
-            for path, owner in owners.items()
-            if "_modules" in getattr(owner, "__dict__", ())
-            if any(map(vars(owner).get, OPTION_TABLES))
-        }
+    def __init__(self, owners: dict[str, Any], find_path: Callable[[Any], str | None]) -> None:
+        modules = _select_hooked_modules(owners)
+        self._find_path = find_path
+        self._initial = {path: _read_tables(module) for path, module in modules.items()}
         self._hooks = {  # The references also keep the ids in the keys unique.
-            (path, name): [vars(owners[path])[name][hook_id] for hook_id in table]
+            path: [vars(modules[path])[name][i] for name, table in tables.items() for i in table]
             for path, tables in self._initial.items()
-            for name, table in tables.items()
         }
+        self._restored_ids: set[int] = set()
+        self.restored_hooks: list[_RestoredHook] = []
 
-    def describe_layouts(self, owners: dict[str, Any]) -> dict[str, HookLayout]:
-        """Return the layout of each module whose hooks have changed and can be restored."""
-        layouts = {}
-        for path in filter(owners.__contains__, self._initial):
-            initial = self._initial[path]
-            tables = {name: _read_table(owners[path], name) for name in OPTION_TABLES}
-            if all([*tables[name].items()] == [*initial[name].items()] for name in tables):
-                continue
-            if all(set(tables[name].values()) <= set(initial[name].values()) for name in tables):
-                layouts[path] = {n: _describe_table(t, initial[n]) for n, t in tables.items()}
+    def describe_layouts(
+        self, owners: dict[str, Any], saved_objects: Iterable[Any]
+    ) -> dict[str, HookLayout]:
+        """Return the layout of each module whose hooks have changed and can be restored.
+
+        A handle that is not in `saved_objects` cannot remove a restored hook, so it prevents that.
+        """
+        layouts, handle_counts = {}, None
+        for path in filter(owners.__contains__, self._initial | _select_hooked_modules(owners)):
+            module = owners[path]
+            initial, tables = self._initial.get(path, _NO_TABLES), _read_tables(module)
+            names = [n for n in tables if [*tables[n].items()] != [*initial[n].items()]]
+            if names and handle_counts is None:
+                handle_counts = _count_handles(saved_objects)
+            layout = {n: self._describe_table(module, n, tables[n], initial[n]) for n in names}
+            if handle_counts is not None and layout and None not in layout.values():
+                live_tables = [vars(module)[name] for name in names]
+                if all(_count_live_handles(t) <= handle_counts[id(t)] for t in live_tables):
+                    layouts[path] = {name: entries or [] for name, entries in layout.items()}
         return layouts
 
     def list_initial_hooks(self, path: str) -> list[Any]:
-        return [hook for name in OPTION_TABLES for hook in self._hooks[path, name]]
+        return self._hooks.get(path, [])
 
-    def restore_layout(self, path: str, module: Any, layout: HookLayout) -> bool:
-        """Return False if the changed program has other initial hooks."""
-        initial = self._initial.get(path)
-        if initial is None or any(
-            entry.index >= len(initial[name]) or entry.hook_id in initial[name]
+    def restore_layout(
+        self, path: str, module: Any, layout: HookLayout, objects: dict[str, Any]
+    ) -> bool:
+        """`objects` are by origin. Return False if a changed program lacks one of the hooks."""
+        initial = self._initial.get(path, _NO_TABLES)
+        if id(module) in self._restored_ids:  # It has several key paths.
+            return True
+        if module is None or any(
+            entry.hook_id in initial[name]
+            or (_find_hook(entry, objects) is None and entry.index not in range(len(initial[name])))
             for name, entries in layout.items()
             for entry in entries
         ):
             return False
-        handle_class = sys.modules["torch.utils.hooks"].RemovableHandle
+        self._restored_ids.add(id(module))
         for name, entries in layout.items():
-            initial_ids = list(initial[name])
-            for table in (vars(module)[n] for n in (name, *OPTION_TABLES[name])):
-                removed = {i: table.pop(i) for i in initial_ids if i in table}
-                for entry in entries:
-                    initial_id = initial_ids[entry.index]
-                    hook_id = initial_id if entry.hook_id is None else entry.hook_id
-                    handle_class.next_id = max(handle_class.next_id, hook_id + 1)
-                    if initial_id in removed:
-                        table[hook_id] = removed[initial_id]
+            table, initial_entries = vars(module)[name], list(initial[name].items())
+            removed = [_remove_hook(module, name, hook_id) for hook_id in initial[name]]
+            sources = Counter(tuple(entry.source) for entry in entries)
+            for entry in entries:
+                hook_id: Any = entry.hook_id
+                if entry.index is None:
+                    hook, options = _find_hook(entry, objects), tuple(entry.options)
+                    if sources[tuple(entry.source)] == 1:  # Otherwise the steps accumulate it.
+                        self.restored_hooks.append(hook := _RestoredHook(table, hook_id, hook))
+                else:
+                    hook, (initial_id, (_, options)) = (
+                        removed[entry.index],
+                        initial_entries[entry.index],
+                    )
+                    hook_id = initial_id if hook_id is None else hook_id
+                _insert_hook(module, name, hook_id, hook, options)
         return True
 
+    def end_first_step(self) -> None:
+        for restored in self.restored_hooks:
+            if restored.table.get(restored.hook_id) is restored:
+                if restored.is_replaced():
+                    del restored.table[restored.hook_id]
+                else:
+                    restored.table[restored.hook_id] = restored.hook
+        self.restored_hooks = []
 
-def _read_table(module: Any, name: str) -> dict[int, Hashable]:
-    fields = vars(module)
+    def _describe_table(
+        self, module: Any, name: str, table: _Table, initial: _Table
+    ) -> list[HookEntry] | None:
+        entries, initial_ids, initial_keys = [], list(initial), list(initial.values())
+        for hook_id, key in table.items():
+            if initial.get(hook_id) == key:
+                entries.append(HookEntry(initial_ids.index(hook_id), None))
+            elif key in initial_keys:
+                entries.append(HookEntry(initial_keys.index(key), hook_id))
+            elif source := self._find_source(_unwrap_hook(vars(module)[name][hook_id])):
+                entries.append(HookEntry(None, hook_id, source, list(key[1])))
+            else:
+                return None
+        return entries
+
+    def _find_source(self, hook: Any) -> list[str] | None:
+        """The origins of lambdas, and of other functions of one name, depend on their order."""
+        if type(hook) is MethodType and type(hook.__func__) is FunctionType:
+            origin, name = self._find_path(hook.__self__), hook.__name__
+            is_found = getattr(type(hook.__self__), name, None) is hook.__func__
+            return [origin, name] if origin is not None and is_found else None
+        origin = self._find_path(hook) if type(hook) is FunctionType else None
+        return [origin] if origin and not origin.endswith(("'", "<lambda>")) else None
+
+
+_NO_TABLES: dict[str, _Table] = {name: {} for name in OPTION_TABLES}
+
+
+def _select_hooked_modules(owners: dict[str, Any]) -> dict[str, Any]:
     return {
-        hook_id: (compute_function_key(hook), *(hook_id in fields[n] for n in OPTION_TABLES[name]))
-        for hook_id, hook in fields.get(name, {}).items()
-        if not is_on_demand_hook(hook)
+        path: owner
+        for path, owner in owners.items()
+        if "_modules" in (fields := getattr(owner, "__dict__", {}))
+        if any(map(fields.get, OPTION_TABLES))
     }
 
 
-def _describe_table(table: dict[int, Hashable], initial: dict[int, Hashable]) -> list[HookEntry]:
-    initial_ids, keys = list(initial), list(initial.values())
-    return [
-        HookEntry(initial_ids.index(hook_id), None)
-        if hook_id in initial
-        else HookEntry(keys.index(key), hook_id)
-        for hook_id, key in table.items()
-    ]
+def _unwrap_hook(hook: Any) -> Any:
+    return hook.hook if type(hook) is _RestoredHook else hook
 
 
-def split_handle(handle: Any, members: list[Any]) -> list[Any] | None:
+def _read_tables(module: Any) -> dict[str, _Table]:
+    fields, tables = vars(module), {}
+    for name, option_names in OPTION_TABLES.items():
+        is_full = (bool(fields.get("_is_full_backward_hook")),) * (name == "_backward_hooks")
+        tables[name] = {
+            hook_id: (
+                compute_function_key(_unwrap_hook(hook)),
+                is_full or tuple(hook_id in fields[option] for option in option_names),
+            )
+            for hook_id, hook in fields.get(name, {}).items()
+            if not is_on_demand_hook(hook)
+        }
+    return tables
+
+
+def _find_hook(entry: HookEntry, objects: dict[str, Any]) -> Any:
+    found = objects.get(entry.source[0]) if entry.source else None
+    if len(entry.source) == 2 and found is not None:
+        function = getattr(type(found), entry.source[1], None)
+        return MethodType(function, found) if type(function) is FunctionType else None
+    return found if type(found) is FunctionType else None
+
+
+def _remove_hook(module: Any, name: str, hook_id: int) -> Any:
+    for option in OPTION_TABLES[name]:
+        vars(module)[option].pop(hook_id, None)
+    return vars(module)[name].pop(hook_id)
+
+
+def _insert_hook(module: Any, name: str, hook_id: int, hook: Any, options: Any) -> None:
+    fields = vars(module)
+    fields[name][hook_id] = hook
+    _reserve_id(hook_id)
+    if name == "_backward_hooks":
+        fields["_is_full_backward_hook"] = options[0]
+    for option, is_set in zip(OPTION_TABLES[name], options, strict=False):
+        if is_set:
+            fields[option][hook_id] = True
+
+
+def _get_handle_class() -> Any:
+    return sys.modules["torch.utils.hooks"].RemovableHandle
+
+
+def _reserve_id(hook_id: int) -> None:
+    handle_class = _get_handle_class()
+    handle_class.next_id = max(handle_class.next_id, hook_id + 1)
+
+
+def _count_handles(objects: Iterable[Any]) -> Counter[int]:
+    """Return their number by the id of their table."""
+    handle_class = _get_handle_class()
+    handles = {id(value): value for value in objects if type(value) is handle_class}
+    return Counter(id(handle.hooks_dict_ref()) for handle in handles.values())
+
+
+def _count_live_handles(table: Any) -> int:
+    """All handles of a table share one weak reference to it."""
+    return sys.getrefcount(weakref.ref(table)) - sys.getrefcount(weakref.ref(type(table)()))
+
+
+def split_handle(handle: Any, members: Iterable[Any]) -> list[Any] | None:
     """Return the arguments of `create_handle` if `handle` is that of a hook of one of `members`."""
     table = handle.hooks_dict_ref()
     for member in members if table is not None else ():
         for name in OPTION_TABLES:
-            if vars(member).get(name) is table:
+            if getattr(member, "__dict__", {}).get(name) is table:
                 return [member, name, handle.id]
     return None
 
 
 def create_handle(module: Any, name: str, hook_id: int) -> Any:
-    fields, handle_class = vars(module), sys.modules["torch.utils.hooks"].RemovableHandle
-    handle = handle_class(fields[name], extra_dict=[fields[n] for n in OPTION_TABLES[name]])
-    handle.id, handle_class.next_id = hook_id, max(handle_class.next_id, hook_id + 1)
+    fields = vars(module)
+    handle = _get_handle_class()(fields[name], extra_dict=[fields[n] for n in OPTION_TABLES[name]])
+    handle.id = hook_id
+    _reserve_id(hook_id)
     return handle
