@@ -13,7 +13,7 @@ from torch.optim import Optimizer
 from stepmark.errors import MismatchError
 from stepmark.state.resharding.module_nodes import list_entries
 from stepmark.state.resharding.parts import OldSnapshot, list_descendants
-from stepmark.state.snapshot.format import Array, Value
+from stepmark.state.snapshot.format import Array, Value, get_node_index
 from stepmark.state.snapshot.origins import Origins, Target
 
 NO_GRADIENT, ZERO_GRADIENT, NONZERO_GRADIENT = range(3)
@@ -21,7 +21,10 @@ _aten = torch.ops.aten
 
 
 def classify_gradients(snapshot: OldSnapshot, indexes: Collection[int]) -> dict[str, int]:
-    """Return the kind of gradient of each tensor in `indexes`, by origin. "" has the largest."""
+    """Return the kind of gradient of each tensor in `indexes`, by origin. "" has the largest.
+
+    The origin with `<grad>` has it too if a step has replaced the initial gradient.
+    """
     structure, kinds = snapshot.structure, {"": NO_GRADIENT}
     nodes: list[Any] = structure.nodes
 
@@ -37,6 +40,8 @@ def classify_gradients(snapshot: OldSnapshot, indexes: Collection[int]) -> dict[
         if node.kind in ("tensor", "parameter", "DTensor"):
             kind = classify_value(node.items[4] if node.kind == "DTensor" else node.grad)
             kinds |= {origin: kind, "": max(kinds[""], kind)}
+            if type(node) is Array and get_node_index(node.grad) not in structure.origins:
+                kinds[f"{origin}<grad>"] = kind
         elif node.kind == "module":
             groups = list_entries(structure, node.items[1]).get("fsdp")
             if classify_value(groups) == NONZERO_GRADIENT:
@@ -51,12 +56,12 @@ class _MissingGradient:
     """`replacement` is set by `zero_`, and then stands behind each earlier placeholder."""
 
     def __init__(self, key: str, tensor: torch.Tensor, initial: torch.Tensor | None) -> None:
-        self.key, self.tensor, self._initial = key, tensor, initial
+        self.key, self.tensor, self.initial = key, tensor, initial
         self.replacement: torch.Tensor | None = None
 
     def create_zeros(self) -> torch.Tensor:
         """The job may have an alias of the initial gradient, such as a flat buffer."""
-        return torch.zeros_like(self.tensor) if self._initial is None else self._initial.zero_()
+        return torch.zeros_like(self.tensor) if self.initial is None else self.initial.zero_()
 
     def is_missing(self) -> bool:
         return type(_get_local_tensor(self.tensor.grad)) is _Placeholder
@@ -98,6 +103,8 @@ class GradientGuard:
             kinds: The largest results of `classify_gradients` on the old ranks.
             restored_origins: The initial objects that the snapshot itself has restored.
         """
+        restored = (self._origins.objects.get(origin) for origin in restored_origins)
+        restored_addresses = {_get_storage_address(tensor) for tensor in restored} - {0}
         for tensor in _select_leaves(Target([value]).graph.objects):
             origin = self._origins.find_path(tensor) or ""
             initial = self._initial_gradients.get(id(tensor))
@@ -108,10 +115,13 @@ class GradientGuard:
             is_known = bool(origin) and origin in kinds
             if not (is_known or tensor.requires_grad):
                 continue
-            kind, missing = (
-                kinds[origin if is_known else ""],
-                _MissingGradient(key, tensor, initial),
-            )
+            if kinds.get(f"{origin}<grad>"):
+                initial = None
+            elif is_known and kinds[origin] and _get_storage_address(initial) in restored_addresses:
+                tensor.grad = initial  # It is a view of a buffer that another key has restored.
+                continue
+            kind = kinds[origin if is_known else ""]
+            missing = _MissingGradient(key, tensor, initial)
             tensor.grad = missing.create_zeros() if kind == ZERO_GRADIENT else None
             if kind == NONZERO_GRADIENT:
                 self._missing.append(missing)
@@ -143,9 +153,13 @@ class GradientGuard:
             raise _create_error(key)
 
     def _find_partial_sum_key(self) -> str | None:
-        """A later update would read the sum, unless the state's optimizers omit its tensor."""
+        """A later update would read the sum, unless the state's optimizers omit its tensor.
+
+        They may reach an initial gradient through an alias, such as a flat parameter's gradient.
+        """
         groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
         optimized_ids = {id(tensor) for group in groups for tensor in group["params"]}
+        optimized_ids.update(id(m.tensor) for m in self._missing if m.initial is not None)
         ids = self.accumulated_ids & optimized_ids if groups else self.accumulated_ids
         return next((m.key for m in self._missing if id(m.tensor) in ids), None)
 
@@ -196,6 +210,11 @@ class _Placeholder(torch.Tensor):
 
 def _get_local_tensor(tensor: Any) -> Any:
     return getattr(tensor, "_local_tensor", tensor)
+
+
+def _get_storage_address(value: Any) -> int:
+    is_plain = type(value) in (torch.Tensor, torch.nn.Parameter) and value.layout is torch.strided
+    return int(value.untyped_storage().data_ptr()) if is_plain else 0
 
 
 def _select_leaves(values: Collection[Any]) -> list[torch.Tensor]:

@@ -155,6 +155,31 @@ def test_gradient_stays_a_view_of_its_flat_buffer(is_cleared_last):
 
     buffers = {}
     resize_model(save_ranks(2, create_flat_state, run_step), run_step, create=create_flat_state)
+    with pytest.raises(MismatchError, match=REFUSAL):
+        resize_model(
+            save_ranks(2, create_flat_state, accumulate), accumulate, create=create_flat_state
+        )
+
+
+@pytest.mark.parametrize("keys", [["model"], ["model", "optimizer", "flat"]])
+def test_gradient_of_a_flat_parameter_is_kept_or_refused(keys):
+    def create_flat_state(*_):
+        state = create_state() | {"flat": (flat := nn.Parameter(torch.zeros(2)))}
+        flat.grad = torch.zeros(2)
+        state["model"].weight.grad = flat.grad.view(1, 2)
+        return state | {"optimizer": torch.optim.SGD([flat], 0.5)}
+
+    def run_step(state, *_):
+        state["optimizer"].zero_grad(set_to_none=False)
+        accumulate(state)
+        assert state["flat"].grad.tolist() == [1, 2] or len(keys) > 1
+
+    parts = save_ranks(2, create_flat_state, run_step)
+    functions = dict.fromkeys(keys, lambda old: old[0])
+    options = {"create_functions": lambda *_: functions, "run_first_step": run_step}
+    options["replicated_keys"] = sorted({"flat", "optimizer"}.difference(keys))
+    with pytest.raises(MismatchError, match=REFUSAL) if len(keys) > 1 else contextlib.nullcontext():
+        resize_ranks(parts, 3, create_flat_state, **options)
 
 
 def test_read_of_a_missing_gradient_after_the_loop_is_refused():
