@@ -893,6 +893,7 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 - `test_fingerprint_equals_that_of_release_0_2_0` runs under version 5 of the input rules, because version 6 omits the headers of tar files. Its digests are unchanged.
 - `test_read_of_a_shared_dataset_may_exceed_the_lock_timeout` required a refusal, and now requires the right records. Its read waits ten times the timeout.
 - `test_slow_read_that_waits_for_its_own_thread_has_no_timeout` waits for a real pool without a timeout. Its earlier form, a wait with a timeout, is the test above.
+- `test_job_may_write_a_file_again_within_the_timestamp_resolution`, an expected failure, gave every file one constant timestamp, which no file system does. It now rounds them down to whole seconds, and writes three times.
 
 ## A slow leader
 

@@ -1,4 +1,4 @@
-Status: open in part. A write that changes neither a file's size nor its timestamps is not detected, and the read raises `DataError`.
+Status: fixed
 
 # A file that a step wrote again could not be opened as a new dataset
 
@@ -12,8 +12,9 @@ the names, and the content of a dataset with an older file.
 
 **Tests.** `test_rewritten_files_give_the_same_index_with_and_without_a_recovery`, and `test_dataset_with_an_older_file_keeps_its_index_after_a_write`
 for what must not change. A job of two ranks that rewrote a file in each of 200 steps gave the same output with and without a kill.
-`test_job_may_write_a_file_again_within_the_timestamp_resolution` is an expected failure.
 
 **Cost.** Opening such a dataset takes one `stat` for each file.
 
-**Why the rest stays**, by reading. Only a scan at every opening would detect it, and a job may have generated its whole training set.
+**Second fix.** A write of the same size within the resolution of the timestamps was not detected. The opening of a file that has just been written
+now returns only once the next write would get another timestamp. **Test.** `test_job_may_write_a_file_again_within_the_timestamp_resolution`.
+**Cost.** Up to 11 ms for such an opening, or 1 s where timestamps have whole seconds. A file server whose clock is behind defeats it.

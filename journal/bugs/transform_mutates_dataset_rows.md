@@ -30,3 +30,9 @@ batch.
 **Failed attempt** (commit dfcde590). Objects of other classes were digested before and after the step, and refused if the dataset returned
 a modified one again. That [failed a correct job](cached_property_of_record_is_refused.md), and was undone. A deep copy would duplicate
 whatever a record refers to. `test_step_gets_the_original_object_of_another_class_in_each_epoch` is the expected failure.
+
+**Failed attempt.** `_copy_value` copied every instance of the job's classes, as it copies a dataclass. The second epoch then had the original
+record, but `record in hard_examples`, for a set of the dataset's objects, became false without any fault. That is a worse wrong result.
+
+**Partial fix.** From version 6 of the input rules, an instance of the job's own class is copied if that class defines `__eq__`.
+**Test.** `test_step_gets_a_copy_of_an_object_only_if_it_compares_by_value`. **Cost.** One copy of its containers and arrays for each batch.

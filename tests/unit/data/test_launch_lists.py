@@ -420,17 +420,18 @@ def test_job_may_rewrite_a_file_that_it_has_opened_since_a_resume(tmp_path, monk
     assert write_and_read_shards(tmp_path, file_lists, [20]) == [20]
 
 
-@pytest.mark.xfail(strict=True, raises=DataError, reason="rewritten_dataset_keeps_old_index")
 def test_job_may_write_a_file_again_within_the_timestamp_resolution(tmp_path, monkeypatch):
-    def read_constant_times(read_status, *args, **kwargs):
-        return os.stat_result(read_status(*args, **kwargs), {"st_mtime_ns": 1, "st_ctime_ns": 1})
+    def read_whole_seconds(read_status, *args, **kwargs):
+        status = read_status(*args, **kwargs)
+        names = ("st_mtime_ns", "st_ctime_ns")
+        return os.stat_result(status, {n: getattr(status, n) // 10**9 * 10**9 for n in names})
 
     monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
     context = replace(create_context(tmp_path / "cache"), file_lists=MemoryFileLists())
     with monkeypatch.context() as patch:
         for name in ("stat", "lstat"):
-            patch.setattr(os, name, partial(read_constant_times, getattr(os, name)))
-        for value in (1, 2):
+            patch.setattr(os, name, partial(read_whole_seconds, getattr(os, name)))
+        for value in (1, 2, 3):
             (path := tmp_path / "data.jsonl").write_text(f"{value}\n")
             (dataset := JsonlDataset(path)).open(context)
             assert dataset.read_records([0]) == [value]

@@ -14,6 +14,8 @@ from stepmark.data.source import InputContext
 from stepmark.errors import DataError, UsageError
 
 _Version = tuple[int, int] | None
+_CLOCK_TICK_SECONDS = 0.011
+"""Linux stamps files with a clock that advances at least 100 times a second."""
 
 # By cache path and file path. The versions in an index may be those of another machine's copy.
 _local_versions: dict[Path, dict[str, _Version]] = {}
@@ -95,6 +97,16 @@ def track_written_files(cache_path: Path, files: ShardFiles, index: ShardIndex) 
     is_written = any(is_new_file(files, shard.file) for shard in shards)
     paths = [files.root + shard.file.name for shard in shards] if is_written else []
     _local_versions[cache_path] = {path: _read_version(path) for path in paths}
+    _wait_for_next_timestamp([v[1] for v in _local_versions[cache_path].values() if v])
+
+
+def _wait_for_next_timestamp(change_times_ns: list[int]) -> None:
+    """Let the job's next write change a file's version, although its size may stay."""
+    if change_times_ns:
+        has_whole_seconds = not any(value % 10**9 for value in change_times_ns)
+        resolution = has_whole_seconds + _CLOCK_TICK_SECONDS
+        remaining = max(change_times_ns) / 1e9 + resolution - time.time()
+        time.sleep(min(max(remaining, 0), resolution))
 
 
 def has_rewritten_files(cache_path: Path) -> bool:
