@@ -27,5 +27,8 @@ does. A library's function in an attribute is saved by name.
 **Cost.** One more walk of the submodules at each snapshot; not timed. A checkpoint that names a class or function which the initial state lacks needs
 `--trust-archive` with `--from-archive`. That now includes a library's function that a step has assigned, which was a placeholder.
 
-**Not covered.** A step that moves an initial submodule to a new name, changes a submodule's class while it adds others, or adds a parametrized one.
+**Second fix.** The first paired submodules by name, so the tester of ordinary programs could not insert one before another. They are now paired by
+identity, and a moved one keeps its initial name in the attribute tables.
+
+**Not covered.** A step that changes classes but no name, takes a submodule from another model, or adds a parametrized one.
 The resume is refused as before.

@@ -91,7 +91,7 @@ def _copy_value(
 
 
 def _is_value_class(cls: Any) -> bool:
-    """A copy cannot replace another object of the job, because a step may look it up by identity."""
+    """A copy cannot replace other objects, because a step may look them up by identity."""
     if issubclass(cls, SimpleNamespace) or dataclasses.is_dataclass(cls):
         return True
     return cls.__eq__ is not object.__eq__ and _is_job_class(cls) and get_rules_version() >= 6

@@ -45,6 +45,20 @@ def add_and_remove_layers(model, step):
         model.append(copy.deepcopy(model[0]))
 
 
+def insert_layers(model, step):
+    model.insert(step % 2, Scale(1 + step / 7) if step % 3 else nn.Linear(2, 2))
+
+
+def wrap_initial_layers(model, step):
+    if step < 3:
+        model[step] = Scale(0.75, model[step])
+
+
+def remove_first_layer(model, step):
+    if step == 2:
+        del model[0]
+
+
 def remove_initial_layer(model, step):
     if step == 2:
         del model[-1]
@@ -57,12 +71,16 @@ def remove_initial_layer(model, step):
         add_nested_modules,
         add_user_of_initial_layer,
         add_and_remove_layers,
+        insert_layers,
+        wrap_initial_layers,
+        remove_first_layer,
         remove_initial_layer,
     ],
 )
 def test_steps_may_add_and_remove_submodules(change_model, capsys):
     def run_job(worker):
-        model = nn.Sequential(nn.Linear(2, 2), nn.Tanh())
+        model = nn.Sequential(nn.Linear(2, 2), scale := Scale(0.5), nn.Linear(2, 2), nn.Tanh())
+        scale.register_forward_hook(create_hook(0.25))
         optimizer = torch.optim.Adam(model.parameters(), 0.1)
         for step in worker.steps({"model": model, "optimizer": optimizer}):
             known_ids = {id(p) for group in optimizer.param_groups for p in group["params"]}
@@ -72,7 +90,11 @@ def test_steps_may_add_and_remove_submodules(change_model, capsys):
             optimizer.zero_grad()
             model(torch.randn(3, 2)).square().sum().backward()
             optimizer.step()
-        return repr(model), {name: v.tolist() for name, v in model.state_dict().items()}
+        return (
+            repr(model),
+            scale.call_count,
+            {name: v.tolist() for name, v in model.state_dict().items()},
+        )
 
     check_job(run_job)
     assert "warning" not in capsys.readouterr().err

@@ -80,7 +80,7 @@ class Graph:
         self.is_initial: Callable[[Any], bool] = lambda _: True
         self.list_deleted_names: Callable[[Any, Fields], list[str]] = lambda *_: []
         self.find_equal_function: Callable[[Any], Any] = lambda value: value
-        self.get_submodule_classes: Callable[[Any], Any] = lambda _: None
+        self.find_submodule_changes: Callable[[Any], Any] = lambda _: None
         self.select_fields: Callable[[Any, Fields], Fields] | None = None
         self._mode, self._may_pack, self._is_released = mode, may_pack, is_released
         self._is_target = mode in ("target", "initial")
@@ -91,7 +91,7 @@ class Graph:
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
         # By id of their root, the names of the submodules that are saved with all their fields.
-        self.added_names: dict[int, list[str]] = {}
+        self.added_names: dict[int, set[str]] = {}
         # By id of such a submodule, its fields, and then the reference to its node.
         self._added_fields: dict[int, Fields] = {}
         self._added_references: dict[int, tuple[int]] = {}
@@ -366,18 +366,13 @@ class Graph:
         self._added_references[id(module)] = reference = self._append_node(node, module)
         return reference
 
-    def _add_changed_children(self, owner: Owner) -> list[Value]:
-        """Return the last item of a module's node, if steps have added or removed submodules."""
-        from stepmark.state.torch.submodules import find_changes, read_fields
+    def _add_changed_children(self, owner: Owner, added: list[Any], children: Any) -> list[Value]:
+        """Return the last item of the node of a module whose submodules steps have changed."""
+        from stepmark.state.torch.submodules import read_fields
 
-        initial = self.get_submodule_classes(owner.root)
-        if not (changes := initial and find_changes(owner.root, initial)):
-            return []
-        added, children = changes
-        fields: dict[int, Any] = {id(module): read_fields(module) for module in added.values()}
-        if None in fields.values() or any(map(self.is_initial, added.values())):
+        fields: dict[int, Any] = {id(module): read_fields(module) for module in added}
+        if None in fields.values():
             return []  # The restore reports the difference.
-        self.added_names[id(owner.root)] = list(added)
         self._added_fields |= fields
         outer = self._owner_ids, self._owner_packages
         self._enter_owner(owner)
@@ -560,6 +555,17 @@ class Graph:
         saved_items = self._add_values(items, keys or range(len(items)))
         return Composite(kind, saved_items, saved_keys, saved_detail)
 
+    def _add_torch_owner(self, value: Any, node: Composite) -> None:
+        owner = self._attributes.TorchOwner(value)
+        changes = self.find_submodule_changes(value)
+        self.owners.append(self._attributes.TorchOwner(value, changes.names) if changes else owner)
+        if changes:
+            self.added_names[id(value)] = {changes.names[id(module)] for module in changes.added}
+        if node.kind == "module" and not self._is_target:
+            node.items.append(self._add_value(owner.describe_export()))
+            if changes:
+                node.items += self._add_changed_children(owner, changes.added, changes.children)
+
     def _describe_state_dict_object(self, value: Any) -> Composite:
         class_name = type(value).__qualname__
         if not callable(value.state_dict) or not hasattr(value, "load_state_dict"):
@@ -576,8 +582,5 @@ class Graph:
         if node.kind == "object":
             self.owners.append(Owner(value))
         elif self._mode != "digest":
-            self.owners.append(owner := self._attributes.TorchOwner(value))
-            if node.kind == "module" and not self._is_target:
-                node.items.append(self._add_value(owner.describe_export()))
-                node.items += self._add_changed_children(owner)
+            self._add_torch_owner(value, node)
         return node

@@ -100,12 +100,13 @@ class Origins:
         self._initial_functions = {
             compute_function_key(value): value for value in self.attributes.opaque_objects.values()
         }
-        self._submodule_classes: dict[str | None, Any] = {}
+        self._initial_submodules: dict[str | None, Any] = {}
         for node, value in zip(graph.nodes, graph.objects, strict=True):
             if node.kind == "module":
-                from stepmark.state.torch.submodules import list_submodule_classes
+                from stepmark.state.torch.submodules import InitialSubmodules
 
-                self._submodule_classes[self.find_path(value)] = list_submodule_classes(value)
+                initial = InitialSubmodules(value, self.find_path)
+                self._initial_submodules[self.find_path(value)] = initial
         encode = functools.lru_cache(None, typed=True)(functools.partial(encode_outline, graph))
         self.outlines = {"": encode(self.target.root)} | {
             path: encode(value, graph.attributes_start)
@@ -171,13 +172,14 @@ class Origins:
         graph = Graph(mode)
         graph.is_initial = lambda value: self.find_path(value) is not None
         graph.list_deleted_names = self.attributes.list_deleted_names
-        graph.get_submodule_classes = self._get_submodule_classes
+        graph.find_submodule_changes = self.find_submodule_changes
         graph.find_equal_function = self._find_equal_function
         return graph
 
-    def _get_submodule_classes(self, root: Any) -> Any:
-        origin = self.find_path(root)
-        return None if origin is None else self._submodule_classes.get(origin)
+    def find_submodule_changes(self, root: Any) -> Any:
+        """Return the SubmoduleChanges of an initial module, or None."""
+        initial = self._initial_submodules.get(origin := self.find_path(root))
+        return initial.find_changes(root) if initial and origin is not None else None
 
     def _find_equal_function(self, value: Any) -> Any:
         """Return the initial function or partial that can replace `value`, or else `value`."""

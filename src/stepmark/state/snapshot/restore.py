@@ -337,7 +337,9 @@ class StateRestore:
             create_owner, values = initial.get(
                 id(root := builder.objects[table.owner]), (Owner, {})
             )
-            loaded.append((owner := create_owner(root), table, values))
+            changes = self._origins.find_submodule_changes(root)
+            owner = create_owner(root, changes.names) if changes else create_owner(root)
+            loaded.append((owner, table, values))
             saved = builder.get_object(table.values)
             self.lost_names += tracker.load_table(owner, table, saved, values)
         if loaded:

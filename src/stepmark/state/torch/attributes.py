@@ -64,8 +64,9 @@ class TorchOwner(Owner):
 
     is_object = False
 
-    def __init__(self, root: Any) -> None:
-        self.root, self.members = root, _list_members(root)
+    def __init__(self, root: Any, names: dict[int, str] | None = None) -> None:
+        """`names` replaces the names of the submodules, by id."""
+        self.root, self.members = root, _list_members(root, names or {})
 
     def read_attributes(self) -> dict[str, Any]:
         return {
@@ -111,13 +112,13 @@ class TorchOwner(Owner):
         return self.members[qualified_name[:end]], qualified_name[end:]
 
 
-def _list_members(root: Any) -> dict[str, Any]:
+def _list_members(root: Any, names: dict[int, str]) -> dict[str, Any]:
     """Return the objects that have attributes, by the prefix of their qualified names."""
     if not isinstance(root, torch.nn.Module):
         return {"": root}
     owners: dict[str, Any] = {}
     for name, module in root.named_modules():
-        prefix = f"{name}." if name else ""
+        prefix = f"{names.get(id(module), name)}." if name else ""
         wrapper = _wrappers[module]() if module in _wrappers else None
         if wrapper is not None and not any(wrapper is owner for owner in owners.values()):
             owners[f"{prefix}<wrapper>."] = wrapper

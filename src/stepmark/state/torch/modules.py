@@ -11,7 +11,7 @@ import torch
 from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.torch import sharding
 from stepmark.state.torch.optimizer_containers import OptimizerContainers
-from stepmark.state.torch.submodules import attach_children
+from stepmark.state.torch.submodules import Children, attach_children
 
 
 def split_object(value: Any) -> tuple[str, list[Any]] | None:
@@ -58,7 +58,7 @@ def load_module(
     state_dict: Any,
     runtime: dict[str, Any],
     _export: Any = None,
-    children: dict[str, dict[str, Any]] | None = None,
+    children: Children | None = None,
 ) -> None:
     if children:
         attach_children(module, children)

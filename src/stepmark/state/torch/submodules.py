@@ -1,43 +1,57 @@
-"""The submodules that steps add to a module or remove from it. This module imports torch.
+"""The submodules that steps add to a module, move or remove. This module imports torch.
 
 An added one is saved as pickle would save it, by the fields that its `__getstate__` returns.
 """
 
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import torch
 
-SubmoduleClasses = dict[str, tuple[type, list[str]]]
-"""By qualified name, the class of each submodule and the keys of its children."""
+Children = list[tuple[Any, dict[str, Any]]]
+"""Each initial module that has other children now, with those children by key."""
 
 
-def list_submodule_classes(root: torch.nn.Module) -> SubmoduleClasses:
-    return {name: (type(module), _list_keys(module)) for name, module in root.named_modules()}
+class SubmoduleChanges(NamedTuple):
+    names: dict[int, str]
+    """By id, the initial name of each submodule, or a name that no initial one has."""
+    added: list[Any]
+    children: Children
 
 
-def _list_keys(module: torch.nn.Module) -> list[str]:
-    return [key for key, _ in module._modules.items()]  # That of a ScriptModule is not iterable.
+class InitialSubmodules:
+    def __init__(self, root: torch.nn.Module, find_path: Callable[[Any], str | None]) -> None:
+        self._find_path = find_path
+        self._by_origin = {
+            find_path(module): (name, type(module), self._list_child_origins(module))
+            for name, module in root.named_modules()
+        }
+        self._names = {name for name, _ in root.named_modules()}
 
+    def find_changes(self, root: torch.nn.Module) -> SubmoduleChanges | None:
+        """Return None if the names are unchanged, or if a restore could not repeat the changes."""
+        modules = dict(root.named_modules())
+        if modules.keys() == self._names or None in self._by_origin:
+            return None
+        changes = SubmoduleChanges({}, [], [])
+        for name, module in modules.items():
+            if (origin := self._find_path(module)) is None:
+                changes.names[id(module)] = f"<added>{name}"
+                changes.added.append(module)
+                continue
+            initial_name, cls, child_origins = self._by_origin.get(origin, ("", None, []))
+            if cls is not type(module):
+                return None
+            changes.names[id(module)] = initial_name
+            if self._list_child_origins(module) != child_origins:
+                changes.children.append((module, dict(module._modules.items())))
+        return changes
 
-def find_changes(
-    root: torch.nn.Module, initial: SubmoduleClasses
-) -> tuple[dict[str, Any], dict[str, dict[str, Any]]] | None:
-    """Return the added submodules, and the children of each initial one that has other children.
-
-    Both are by qualified name. Return None if the names are unchanged, or a class has changed.
-    """
-    modules = dict(root.named_modules())
-    added = {name: module for name, module in modules.items() if name not in initial}
-    kept = {name: module for name, module in modules.items() if name in initial}
-    if modules.keys() == initial.keys() or any(
-        type(m) is not initial[n][0] for n, m in kept.items()
-    ):
-        return None
-    return added, {
-        name: dict(module._modules.items())
-        for name, module in kept.items()
-        if _list_keys(module) != initial[name][1]
-    }
+    def _list_child_origins(self, module: torch.nn.Module) -> list[tuple[str, object]]:
+        return [
+            (key, child is not None and self._find_path(child))
+            for key, child in module._modules.items()
+        ]
 
 
 def read_fields(module: torch.nn.Module) -> dict[str, Any] | None:
@@ -49,13 +63,12 @@ def read_fields(module: torch.nn.Module) -> dict[str, Any] | None:
     return fields if type(fields) is dict and "_modules" in fields else None
 
 
-def attach_children(root: torch.nn.Module, children: dict[str, dict[str, Any]]) -> None:
-    """`children` is the second result of `find_changes`, with the added modules as bare fields."""
-    initial = dict(root.named_modules())
-    for name, modules in children.items():
-        initial[name]._modules.clear()
-        initial[name]._modules.update(modules)
-    initial_ids = set(map(id, initial.values()))
+def attach_children(root: torch.nn.Module, children: Children) -> None:
+    """The added modules have only their fields so far."""
+    initial_ids = set(map(id, root.modules()))
+    for parent, modules in children:
+        parent._modules.clear()
+        parent._modules.update(modules)
     for module in reversed(list(root.modules())):
         if id(module) not in initial_ids:
             module.__setstate__(dict(vars(module)))  # type: ignore[no-untyped-call]
