@@ -83,9 +83,23 @@ destroy an object. The 31 runs at the end of the order are shorter, so about 85%
 I expected unweighted 24+8 to be enough at 128 machines: four groups that alternate exactly have eight of any 32 neighbours each. But one missing or late machine ends that
 alternation, and a group of 31 borrows nodes. Only plain doubling of the bytes was safe there. At 64 machines the rack is half of the fleet, and takes the voters' majority whatever the code.
 
-None is adopted. Each charges every checkpoint of every fleet of that size for a loss that `--failure-domain` prevents at no cost, and for a guess that racks have consecutive names.
-`test_small_fleet_survives_a_rack_that_no_failure_domain_names` stays an expected failure, and the manual has the first row.
+None was adopted at first. Each charges every checkpoint of every fleet of that size for a loss that `--failure-domain` prevents at no cost, and for a guess that racks have consecutive names.
 
 No placement can remove the row. If the rack is any 32 machines, it can hold nine holders of an object, which defeats a parity of 8. If it is 32 neighbours, an object of w fragments has
 on average 32w/N of them in a rack, so 32+8 needs N of at least 160 even with perfect spacing, and 24+8 needs 128. In general the bytes grow by N/(N-32), and at 64 machines or fewer, the rack takes the majority.
 What remains possible is the range from 160 to 300, whose price is in the table.
+
+### A width that follows the fleet
+
+From 116 to 319 machines, a group now has an eighth of them and at least 24, unless the failure domains name racks (at most half as many domains as nodes). So there are eight groups from 192 machines on,
+and growth dissolves none. The cells are **simulated** as above, with weights and four seeds.
+
+| Machines | 128 | 144 | 160 | 180 | 200 | 225 | 250 | 275 | 300 |
+|---|---|---|---|---|---|---|---|---|---|
+| 32+8 | 81-84% | 83-89% | 67-78% | 66-78% | 18-32% | 3-9% | 0-9% | 0-3% | 0 |
+| A seventh, not adopted | 16-22% | 0-6% | 0-1% | 0 | 0-4% | 0 | 0 | 0-4% | 0-1% |
+| **An eighth** | 16-22% | 0-6% | 0-1% | 0-3% | 0 | 0 | 0 | 0 | 0 |
+| Bytes for each byte of a gated upload, 1.33 before | 1.73 | 1.73 | 1.73 | 1.73 | 1.67 | 1.57 | 1.50 | 1.42 | 1.38 |
+
+**Cost.** Up to 199 machines, a paced upload and its disk space grow by 20%, and a gated one by 30%. The effect on the lost time is not measured. `--failure-domain` avoids it.
+`test_small_fleet_survives_a_rack_that_no_failure_domain_names` passes for 160, 200 and 250 machines, and is an expected failure for 128.

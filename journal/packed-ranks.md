@@ -75,5 +75,5 @@ checkpoint among them), because the ranks' agents repair when there is no spare.
 
 **Not verified.** No job ran under a real cgroup limit: the reader of those limits is tested on copies of the files.
 
-**Limits.** The peak is what was seen so far, and a device's memory is not measured. A new job does not pack before its first step.
+**Limits.** The peak is what was seen so far, and a device's memory is not measured. Before its first step, a new job packs only after a loss, [by an estimate](bugs/new_job_waits_after_early_loss.md).
 `stepmark drain` still needs a spare. If a notice leaves too little memory, the job [waits](bugs/notice_stops_job_that_could_wait.md).

@@ -1,5 +1,3 @@
-Status: open
-
 # Nothing is archived after `--accept-lost-output` if the output's machines are destroyed
 
 **Found by** the tester of the operator's tools, a model. The job finished and exited 75, and the archive had no record. Release 0.3.0 does the same.
@@ -10,4 +8,9 @@ Status: open
 vote, and a job can end first. Counting any absence was rejected. A scheduler repeats the option, so a short outage during the last
 copy would leave a gap, with exit code 0. Machines that return with empty directories make the loss certain.
 
-**Test.** `test_accepted_loss_of_output_on_a_destroyed_machine_leaves_a_gap`, in the simulator, which is expected to fail.
+**Fix.** A holder counts as lost if a commit has accepted the loss of that segment, and the holder has never reported to the leader's process, which has run for three failure timeouts.
+A short outage during the last copy alone therefore leaves no gap.
+
+**Cost.** If the machine returns after the job's end, the gap stays until the next copy.
+
+**Test.** `test_accepted_loss_of_output_on_a_destroyed_machine_leaves_a_gap`.

@@ -21,7 +21,7 @@ MODULES = (
 def measure_risk(machine_count: int, data_count: int | None, is_weighted: bool, seed: int) -> float:
     with ExitStack() as stack:
         for module in MODULES if data_count else ():
-            stack.enter_context(patch(f"{module}.get_default_data_count", lambda _: data_count))
+            stack.enter_context(patch(f"{module}.get_default_data_count", lambda *_: data_count))
         if not is_weighted:
             stack.enter_context(patch.object(holder_sets, "compute_receiver_weights", lambda _: {}))
         fleet = Fleet(machine_count, Variant(pin_count=0), seed)

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from stepmark.coordinator.archive import checkpoint_copy
 from stepmark.parts.archive import get_object_name, parse_copy_id
 from stepmark.protocol.control import Command
-from tests.simulation.checker import Violation
 from tests.simulation.scenario_steps import list_holders, stop_and_shut_down
 from tests.simulation.test_archive_scenarios import (
     create_cluster,
@@ -191,7 +190,6 @@ def test_gap_is_filled_once_the_cluster_has_the_output_again():
     assert not cluster.archive_store.record.list_output_gaps()
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
 def test_accepted_loss_of_output_on_a_destroyed_machine_leaves_a_gap():
     settings = {"segment_bytes": 1, "storage_nodes": 5, "step_count": 120}
     cluster = create_cluster(settings, archive_seconds=1000.0)

@@ -43,13 +43,13 @@ def test_only_a_read_that_started_before_the_end_delays_the_exit(is_same_reader)
     leader = cluster.find_leader()
     cluster.send_command(Command("stop"))
     for client_id in range(1, 16):
-        cluster.send_command(Command("read", client_id=1 if is_same_reader else client_id))
+        client_id = 1 if is_same_reader else client_id
+        cluster.send_command(Command("read", client_id=client_id, is_last=not is_same_reader))
         cluster.run_for(1)
         status = leader.machine.get_status(leader.read_clock(), include_nodes=False)
     assert (status.state, status.has_readers) == ("stopped", is_same_reader)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paused_reader_loses_nodes")
 def test_reader_that_is_paused_after_the_end_delays_the_exit():
     cluster = start_cluster(step_count=1000)
     leader = cluster.find_leader()

@@ -227,12 +227,35 @@ def test_fleet_without_spares_keeps_every_promise_under_random_faults():
     assert set(FLEET_FAULT_KINDS) <= {event.name for result in results for event in result.events}
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="the ranks' memory is not known yet")
 def test_new_job_survives_a_loss_before_its_first_step():
     cluster = Cluster(Settings(workers=4, setup_seconds=3.0))
     PackingModel(cluster)
     cluster.run_until(lambda: cluster.list_events("assignment"))
     destroy_agents(cluster, 1)
+    cluster.run_to_end(30.0)
+
+
+@pytest.mark.parametrize("has_kill", [False, True])
+def test_new_job_waits_if_the_estimate_does_not_fit_or_a_worker_was_killed(has_kill):
+    cluster = Cluster(Settings(workers=4, setup_seconds=3.0))
+    model = PackingModel(cluster)
+    model.default_memory_bytes = (3 if has_kill else 2) * RANK_BYTES
+    cluster.run_until(lambda: cluster.list_events("assignment"))
+    if has_kill:
+        cluster.run_for(1.0)
+        find_agent(cluster, 0).kill_worker(-9)
+        cluster.run_until(lambda: len(cluster.list_events("assignment")) == 2)
+    destroy_agents(cluster, 1)
+    cluster.run_for(2 * LAUNCH_JOIN_TIMEOUTS * FAILURE_TIMEOUT)
+    assert cluster.find_leader().get_status().state == "waiting" and not model.extra_hosts
+
+
+def test_new_job_survives_the_loss_of_its_leaders_machine_before_its_first_checkpoint():
+    options = {"checkpoint_steps": 20}
+    cluster = Cluster(Settings(workers=5, storage_nodes=5, colocated=True, options=options))
+    PackingModel(cluster).default_memory_bytes = 6 * RANK_BYTES
+    cluster.run_until(lambda: cluster.list_events("running"))
+    cluster.destroy_host(cluster.find_leader().host)
     cluster.run_to_end(30.0)
 
 

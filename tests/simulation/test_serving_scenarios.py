@@ -61,9 +61,6 @@ def test_wiped_disk_without_a_target_replaces_its_predecessor():
     assert host.name in list_voter_names(cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="late_replacement_without_target_ignored"
-)
 def test_wiped_disk_without_a_target_joins_after_the_record_has_dropped_its_name():
     cluster = start_cluster(storage_nodes=6, step_count=1000)
     host = cluster.list_hosts("storage")[-1]
@@ -72,6 +69,9 @@ def test_wiped_disk_without_a_target_joins_after_the_record_has_dropped_its_name
     cluster.replace_disk(host)
     cluster.run_until(lambda: node_id not in cluster.checker.newest.membership.node_names)
     cluster.run_for(1.0)
+    for coordinator in cluster.list_nodes("coordinator"):
+        cluster.crash_node(coordinator)
+        cluster.start(coordinator.host)
     host.has_target = False
     cluster.start(host)
     cluster.run_for(LONG_WAIT_SECONDS)

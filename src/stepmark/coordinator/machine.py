@@ -134,7 +134,7 @@ class CoordinatorMachine:
             case Command(action="lease"):
                 return self.context.leases.renew_lease(message.step, now + LEASE_SECONDS)
             case Command(action="read"):
-                self._readers.renew_lease(now, message.client_id)
+                self._readers.renew_lease(now, message.client_id, message.is_last)
                 return False
             case Command() if message.action in EDIT_ACTIONS:
                 if self.leader:

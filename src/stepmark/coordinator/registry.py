@@ -80,6 +80,8 @@ class Registry:
         """By name: the processes that have recently ended or timed out, with their last report."""
         self._removed_disks: dict[int, tuple[float, StorageReport]] = {}
         """The same for storage nodes and witnesses, by node identity."""
+        self._departed_nodes: set[int] = set()
+        """The storage nodes of node_names that have reported to this coordinator, and are gone."""
         self._displaced_process_ids: set[int] = set()
         """Of the storage nodes whose identity exchange_duplicate has given to another disk."""
         self._process_counts: Counter[int] = Counter()
@@ -172,6 +174,7 @@ class Registry:
         self.duplicates.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
             self._removed_disks[report.node_id] = (report_time, self.storage.pop(report.node_id))
+            self._departed_nodes.add(report.node_id)
             self.storage_revision += 1
         if isinstance(report, StorageReport) and self.witnesses.get(report.node_id) is report:
             self._removed_disks[report.node_id] = (report_time, self.witnesses.pop(report.node_id))
@@ -196,6 +199,12 @@ class Registry:
         """Leave out a process that may be the predecessor or successor of the one in use."""
         return [report for report in self.duplicates.values() if not self._may_be_restart(report)]
 
+    def list_unseen_nodes(self, now: float, node_ids: Iterable[int]) -> set[int]:
+        """Return those that have never reported to this coordinator, once they are overdue."""
+        if now - self.start_time < ABSENCE_TIMEOUTS * self._failure_timeout:
+            return set()
+        return set(node_ids) - self.list_job_disks().keys() - self._departed_nodes
+
     def find_untried_duplicate(self) -> StorageReport | None:
         """Return an ignored disk that may have fragments which its node's disk in use lacks."""
         for report in self.list_proven_duplicates():
@@ -215,6 +224,7 @@ class Registry:
 
     def set_known_record(self, record: ControlRecord) -> None:
         self._record, self.node_names = record, record.membership.node_names
+        self._departed_nodes &= self.node_names.keys()
         self.named_witnesses = record.membership.witnesses + record.membership.next_witnesses
         for nodes in (self.storage, self.witnesses):
             for report in [report for report in nodes.values() if is_replaced(record, report)]:
@@ -346,10 +356,10 @@ class Registry:
         """Serving must not make the job depend on another disk, unless that replaces one."""
         if report.job_id or not self.job_id:
             return self.job_id in (0, report.job_id)
-        names = self.node_names
-        return (
-            report.info.has_target or report.node_id in names or report.info.name in names.values()
-        )
+        if report.info.has_target or report.node_id in self.node_names:
+            return True
+        former_names = self._record.membership.former_names if self._record else ()
+        return report.info.name in (*self.node_names.values(), *former_names)
 
     def _find_role(self, report: Report) -> Role | None:
         """Return None for a witness, and for a node that does not count for this job."""

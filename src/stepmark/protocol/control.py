@@ -308,6 +308,8 @@ class Command(Struct, frozen=True, tag=True):
     """Only that job obeys it. 0 while no job exists."""
     client_id: int = 0
     """Random. It identifies a reader, and appears in JobStatus.confirmed_client_ids unless 0."""
+    is_last: bool = False
+    """read: the read has ended."""
 
 
 class RecordRequest(Struct, frozen=True, tag=True):

@@ -72,7 +72,23 @@ def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport])
         else record.get_location(node)
         for node in names
     }
-    return record.replace_membership(node_names=names, node_locations=locations)
+    return record.replace_membership(
+        node_names=names, node_locations=locations, former_names=_list_former_names(record, names)
+    )
+
+
+def _list_former_names(record: ControlRecord, names: Mapping[int, str]) -> tuple[str, ...]:
+    """names replaces the node_names of record. An empty disk may replace a former node."""
+    membership = record.membership
+    drained = {drain.machine for drain in membership.drains if not drain.is_forced}
+    dropped = (
+        name
+        for node, name in membership.node_names.items()
+        if node not in names and record.get_location(node).machine not in drained
+    )
+    former = dict.fromkeys((*membership.former_names, *dropped))
+    current = set(names.values()) if former else ()
+    return tuple(name for name in former if name not in current)[-MIN_FORMER_NODE_COUNT:]
 
 
 def _get_absent_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> dict[int, str]:

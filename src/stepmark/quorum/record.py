@@ -399,6 +399,8 @@ class MembershipSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     node_names: dict[int, str] = field(default_factory=dict)
     node_locations: dict[int, Location] = field(default_factory=dict)
     """Where each node of node_names has last reported from."""
+    former_names: tuple[str, ...] = ()
+    """Those that node_names has dropped last, other than by `stepmark drain`."""
     drains: tuple[Drain, ...] = ()
     coordinators: CoordinatorSet = field(default_factory=CoordinatorSet)
 

@@ -18,6 +18,9 @@ RETAINED_PARITY_COUNT = 2
 DATA_PER_PARITY = 4
 NARROW_DATA_COUNT = 8
 """A code has fewer data fragments only if the object is small or the nodes are few."""
+RACK_PARITY_COUNT, MIN_RACK_TOLERANT_NODES = 8, 116
+"""With less of either, no affordable code survives an unnamed rack. 128 nodes may lose a few."""
+RACK_TOLERANT_GROUP_COUNT, MIN_RACK_TOLERANT_DATA_COUNT = 8, 16
 MINIMUM_FRAGMENT_BYTES = 256 << 10
 MINIMUM_WIDE_FRAGMENT_BYTES = 1 << 20
 """Of a code with more than NARROW_DATA_COUNT data fragments, each of which is a file and a sync."""
@@ -47,8 +50,18 @@ def get_tolerance(record: ControlRecord) -> Tolerance:
     return Tolerance(parity_count, min(limit, max(sizes.values())))
 
 
-def get_default_data_count(parity_count: int) -> int:
-    return max(NARROW_DATA_COUNT, DATA_PER_PARITY * parity_count)
+def get_default_data_count(parity_count: int, domains: Collection[str] = ()) -> int:
+    """domains has the failure domain of each storage node. See journal/holder-sets.md.
+
+    If they name no racks, a fleet needs enough holder groups to keep a rack's hosts apart.
+    """
+    data_count = max(NARROW_DATA_COUNT, DATA_PER_PARITY * parity_count)
+    if 2 * len(set(domains)) <= len(domains):
+        return data_count
+    if parity_count < RACK_PARITY_COUNT or len(domains) < MIN_RACK_TOLERANT_NODES:
+        return data_count
+    width = len(domains) // RACK_TOLERANT_GROUP_COUNT
+    return min(data_count, max(MIN_RACK_TOLERANT_DATA_COUNT, width - parity_count))
 
 
 def choose_data_count(size: int, node_count: int, parity_count: int, maximum: int) -> int:

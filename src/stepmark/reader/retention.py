@@ -43,3 +43,5 @@ def keep_readable(job: Job, step: int | None = None) -> Iterator[None]:
     finally:
         is_done.set()
         thread.join()
+        if Command("read") in commands:
+            job.renew_leases([Command("read", is_last=True)])

@@ -14,7 +14,7 @@ from stepmark.coordinator.voters import VoterSelection
 from stepmark.parts.upload import _replace_candidates
 from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import NO_VERSION, Location
-from stepmark.quorum.tolerance import choose_parity_count, get_tolerance
+from stepmark.quorum.tolerance import choose_parity_count, get_default_data_count, get_tolerance
 from tests.records import build_record
 
 
@@ -30,11 +30,19 @@ def test_large_loss_seldom_destroys_an_object_after_weighting_and_repairs(machin
     assert excess_share < 0.15
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_small_fleet_survives_a_rack_that_no_failure_domain_names():
-    fleet = Fleet(128, Variant(pin_count=0), seed=0)
+KNOWN_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+@pytest.mark.parametrize("machine_count", [pytest.param(128, marks=KNOWN_LIMIT), 160, 200, 250])
+def test_small_fleet_survives_a_rack_that_no_failure_domain_names(machine_count):
+    fleet = Fleet(machine_count, Variant(pin_count=0), seed=0)
     fleet.run_history(round_count=2)
     assert fleet.estimate_risks(draw_count=100)[1] == 0
+
+
+def test_code_is_narrow_only_if_no_racks_are_named():
+    assert get_default_data_count(8, [f"host{node}" for node in range(200)]) == 17
+    assert get_default_data_count(8, [f"rack{node // 4}" for node in range(200)]) == 32
 
 
 def test_simulation_shows_the_risk_of_a_single_ring():
@@ -57,7 +65,8 @@ def test_groups_divide_the_nodes_whatever_joins_and_leaves(node_counts, rng):
         groups = update_holder_groups(groups, node_ids, get_location, 8)
         assert groups or count < 80
         assert sorted(chain(*groups)) == (sorted(node_ids) if groups else [])
-        assert all(len(group) >= 32 for group in groups)
+        width = 40 if count < 116 else max(24, count // 8)
+        assert all(len(group) >= int(0.8 * width) for group in groups)
         assert update_holder_groups(groups, node_ids, get_location, 8) == groups
 
 

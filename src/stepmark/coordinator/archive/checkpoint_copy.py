@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.archive.agent_ranking import AgentRanking
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.scheduling.launches import is_loss_accepted
+from stepmark.coordinator.scheduling.launches import may_accept_lost_output
 from stepmark.coordinator.tasks import TaskScheduler
 from stepmark.parts.external_directory import is_local_path
 from stepmark.protocol.agent import ArchiveTask
@@ -296,12 +296,21 @@ class CheckpointCopy:
         for segment in list_segments(record, missing):
             start = max(missing.start, segment.offset)
             lost = OutputRange(rank, start, min(missing.end, segment.offset + segment.size))
-            is_accepted = is_loss_accepted(self._context, record, segment.stored.key)
-            if (segment.is_gap or (is_accepted and storage.is_lost(segment.stored))) and all(
+            if (segment.is_gap or self._is_accepted_loss(record, storage, segment.stored)) and all(
                 other.is_gap for other in _filter_segments(archived, lost)
             ):
                 gaps.append(create_gap(*lost))
         return gaps
+
+    def _is_accepted_loss(
+        self, record: ControlRecord, storage: StorageMap, stored: StoredObject
+    ) -> bool:
+        """A holder counts as lost if a commit has accepted that, and it has never reported."""
+        context = self._context
+        if stored.key not in record.index.accepted_lost_keys:
+            return may_accept_lost_output(context, record) and storage.is_lost(stored)
+        now = context.clock.get_monotonic_time()
+        return storage.is_lost(stored, context.registry.list_unseen_nodes(now, stored.holders))
 
     def _plan_file(self, item: bytes | OutputRange) -> None:
         """Queue item, unless an earlier attempt has read back a file that is still there."""

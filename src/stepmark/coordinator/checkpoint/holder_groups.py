@@ -31,7 +31,8 @@ def update_holder_groups(
     parity_count: int,
 ) -> HolderGroups:
     """Return the groups of node_ids that differ least from previous, or () for a single group."""
-    width = get_default_data_count(parity_count) + parity_count
+    domains = [get_location(node).failure_domain for node in node_ids]
+    width = get_default_data_count(parity_count, domains) + parity_count
     max_count = int(len(node_ids) / (MIN_MEAN_FRACTION * width))
     group_count = max(len(node_ids) // width, min(len(previous), max_count))
     if group_count < 2:

@@ -96,7 +96,8 @@ class StorageMap:
             accepting = self._writable
         self._accepting = [report for node, report in nodes.items() if node in accepting]
         self._capacity = self._count_fragments(accepting)
-        self._data_count = data_fragments or get_default_data_count(parity_count)
+        domains = [report.info.failure_domain for report in nodes.values()]
+        self._data_count = data_fragments or get_default_data_count(parity_count, domains)
         self.max_width = min(self._capacity, self._data_count + parity_count)
         self._preferences = Preferences(slow_machines, receiver_weights or {}, spare_storage)
         self._holder_groups = holder_groups
@@ -314,9 +315,10 @@ class StorageMap:
             return True
         return self.has_full_redundancy(stored) and self._writable.issuperset(stored.holders)
 
-    def is_lost(self, stored: StoredObject) -> bool:
-        """Whether too few fragments remain, even if every unreachable holder returns."""
-        return sum((n, stored.key) not in self._missing for n in stored.holders) < stored.data_count
+    def is_lost(self, stored: StoredObject, lost_nodes: Collection[int] = ()) -> bool:
+        """Whether too few fragments remain, even if every holder but lost_nodes returns."""
+        holders = (node for node in stored.holders if node not in lost_nodes)
+        return sum((node, stored.key) not in self._missing for node in holders) < stored.data_count
 
     def list_recoverable_holders(self, record: ControlRecord) -> set[int]:
         """Return the holders of the objects that are not lost. It decodes few old manifests."""

@@ -9,6 +9,9 @@ from stepmark.protocol.packing import PARITY_FRACTION, MemoryReport
 from stepmark.quorum.record import ControlRecord
 
 MEGABYTE = 10**6
+SETUP_GROWTH_FACTOR = 12
+"""From a model alone to its gradients, two moments, and three snapshot buffers of that state."""
+UNEVEN_RANK_FACTOR = 4
 
 
 class RankPeaks:
@@ -17,6 +20,8 @@ class RankPeaks:
     def __init__(self) -> None:
         self._peaks: dict[int, tuple[bool, int]] = {}
         """Any peak with a known part size replaces one without."""
+        self._setup_bytes = 0
+        """The most that an agent has used before its worker's first step."""
 
     def __bool__(self) -> bool:
         return bool(self._peaks)
@@ -25,6 +30,15 @@ class RankPeaks:
         if memory and memory.rank is not None:
             peak = (memory.has_part_size, memory.peak_bytes)
             self._peaks[memory.rank] = max(peak, self._peaks.get(memory.rank, peak))
+        elif memory:
+            self._setup_bytes = max(self._setup_bytes, memory.used_bytes)
+
+    def estimate_peak_megabytes(self, world_size: int) -> tuple[int, ...]:
+        """Return the peaks by rank, with a high estimate for each that is unknown."""
+        known = {rank: peak_bytes for rank, (_, peak_bytes) in self._peaks.items()}
+        estimate = UNEVEN_RANK_FACTOR * max(known.values(), default=0)
+        estimate = estimate or SETUP_GROWTH_FACTOR * self._setup_bytes
+        return tuple(math.ceil(known.get(rank, estimate) / MEGABYTE) for rank in range(world_size))
 
     def list_peak_megabytes(self, record: ControlRecord, needs_part_size: bool) -> tuple[int, ...]:
         """Return the peaks by rank, or none if one is unknown.

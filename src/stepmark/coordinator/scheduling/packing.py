@@ -3,6 +3,7 @@
 Invariants:
 - A machine runs at most as many extra agents as regular ones.
 - An extra agent gets a rank only if every rank that shares its memory can reach its peak.
+  Until a new job has measured that peak, a high estimate replaces it.
   If that needs bounded memory, the machine's agents first release their other snapshot buffers.
 - An agent that has a rank, or may hold a local snapshot, is never ended.
 
@@ -24,7 +25,7 @@ from stepmark.coordinator.scheduling.rank_fitting import (
     create_slot,
 )
 from stepmark.coordinator.scheduling.spares import estimate_agent_slowness, list_busy_machines
-from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport
 from stepmark.protocol.packing import format_extra_agent_name, is_extra_agent
 from stepmark.protocol.text import format_count
 from stepmark.quorum.messages import NodeInfo
@@ -111,6 +112,8 @@ class Packing:
         megabytes = registry.rank_peaks.list_peak_megabytes(record, needs_part_size=False)
         if not registry.rank_peaks and list_accepted_changes(self._context, record):
             megabytes = ()  # They are those of another program.
+        if not megabytes and self._may_estimate_peaks(record):
+            megabytes = registry.rank_peaks.estimate_peak_megabytes(len(order))
         peaks = [MEGABYTE * peak for peak in megabytes] or [0] * len(order)
         ranks = sorted(set(range(len(order))) - regular.keys(), key=lambda r: (-peaks[r], r))
         vacant_ranks = [rank for rank in ranks if rank not in slots]
@@ -156,9 +159,17 @@ class Packing:
         registry, config = context.registry, context.config
         seconds = JOIN_HEARTBEATS * config.heartbeat_seconds
         has_committed = is_launch_recorded(context, record) and record.get_launch_checkpoint()
-        if not (has_committed or registry.rank_peaks):
+        if not (has_committed or registry.rank_peaks or self._may_estimate_peaks(record)):
             seconds = LAUNCH_JOIN_TIMEOUTS * config.failure_timeout
         return now - registry.agent_join_time >= seconds
+
+    def _may_estimate_peaks(self, record: ControlRecord) -> bool:
+        """Whether a new job has had all its ranks, and no kill suggests a lack of memory."""
+        agents = self._context.registry.agents.values()
+        if record.checkpoints or all(report.last_rank is None for report in agents):
+            return False
+        exits = (entry for entry in record.diagnostics.failure_log.entries if entry.cause == "exit")
+        return all(failed.error_type != EXTERNAL_KILL for entry in exits for failed in entry.ranks)
 
     def _list_live_agents(self) -> list[NodeInfo]:
         return [report.info for report in self._context.registry.agents.values()]

@@ -77,8 +77,9 @@ def plan_spare_storage(
     config, nodes = context.config, context.registry.storage
     size = max((c.object_summary.stored_bytes for c in record.checkpoints), default=0)
     rank_machines = {report.info.machine for report in group.reports}
-    data_count = config.data_fragments or get_default_data_count(record.membership.parity_count)
-    width = data_count + record.membership.parity_count
+    parity_count = record.membership.parity_count
+    domains = [report.info.failure_domain for report in nodes.values()]
+    width = (config.data_fragments or get_default_data_count(parity_count, domains)) + parity_count
     is_colocated = any(report.info.machine in rank_machines for report in nodes.values())
     if not size or not is_colocated or len(nodes) <= width:
         return None
