@@ -908,9 +908,15 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 
 `test_helpers_end_if_their_launcher_and_agent_are_killed_together` was an expected failure that gave one helper 1 s to be reaped. Only the init process can reap it, and may take longer.
 Like its neighbours, it now requires both helpers to have exited within 30 s.
+
 ## Readers, former names and narrower groups
+
+| Test | Change |
+|---|---|
 | `test_only_a_read_that_started_before_the_end_delays_the_exit` | Its separate reads say that they have ended, as the reader now does. The assertion is unchanged. |
 | `test_wiped_disk_without_a_target_joins_after_the_record_has_dropped_its_name` | Stricter: the coordinators restart before the machine returns. |
 | `test_groups_divide_the_nodes_whatever_joins_and_leaves` | A group still needs 80% of the width. From 116 nodes, that width is no longer 40. |
 | `test_small_fleet_survives_a_rack_that_no_failure_domain_names` | It also runs 160, 200 and 250 machines. |
 | `tests/unit/coordinator/test_spare_storage.py` | Each machine has its own address, because nodes with one address now divide one disk. |
+| `test_3000_checkpoints_...` | Stricter. The record's size counts `storage_nodes` again, which adds 42 bytes to its bound. The peak may exceed the first sample by the original 80 objects plus the 90 of a compaction, so an early peak is bounded again. Samples just after a compaction were tried, and still varied by 100 objects. |
+| `test_job_survives_the_loss_of_as_many_holders_as_it_has_parity` | 128 machines now store 16+8. The other assertions are unchanged. |

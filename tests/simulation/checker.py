@@ -266,8 +266,7 @@ class Checker:
         self._check_new_manifest(record)
         self._checked_keys.update(objects)
         self._check_output(record)
-        unlisted = replace(record, storage_nodes=())
-        self._check_bounds(record, len(_encode_content(unlisted, record.member_process_ids)))
+        self._check_bounds(record, len(_encode_content(record, record.member_process_ids)))
         if record.finished:
             world_size = len(self.get_reference(record).start_states[-1])
             is_done = len(self._returned_ranks[world_size]) == world_size

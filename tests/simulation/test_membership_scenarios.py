@@ -181,12 +181,13 @@ def test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded()
         total_counts.append(count_reachable_objects(machine))
         fragment_counts += (len(host.disk.fragments) for host in cluster.list_hosts("storage"))
     assert sum(segment.size for segment in checker.newest.outputs[0]) > 12_000
-    assert checker.max_record_bytes < 2524
+    assert checker.max_record_bytes < 2566
     assert len(checker.newest.diagnostics.timeline) < 8000
     assert max(fragment_counts) < 30
     # A sample during a compaction has about 90 more objects than one just after it.
     assert min(object_counts[-10:]) - object_counts[0] < 40
     assert max(object_counts) - max(object_counts[:10]) < 80
+    assert max(object_counts) - object_counts[0] < 80 + 90
     assert max(total_counts[15:]) - max(total_counts[:15]) < 80
 
 
