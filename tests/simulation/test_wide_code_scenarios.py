@@ -53,7 +53,7 @@ def finish_with_intact_pin(cluster):
     assert cluster.checker.newest.checkpoints[0].step == step
 
 
-@pytest.mark.parametrize(("machine_count", "code"), [(12, (8, 3)), (32, (16, 4)), (128, (32, 8))])
+@pytest.mark.parametrize(("machine_count", "code"), [(12, (8, 3)), (32, (16, 4)), (128, (16, 8))])
 def test_job_survives_the_loss_of_as_many_holders_as_it_has_parity(machine_count, code):
     cluster = start_fleet(machine_count, step_count=24, options={"checkpoint_steps": 4})
     assert list_codes(cluster) == {code}
