@@ -915,6 +915,7 @@ Like its neighbours, it now requires both helpers to have exited within 30 s.
 |---|---|
 | `test_only_a_read_that_started_before_the_end_delays_the_exit` | Its separate reads say that they have ended, as the reader now does. The assertion is unchanged. |
 | `test_wiped_disk_without_a_target_joins_after_the_record_has_dropped_its_name` | Stricter: the coordinators restart before the machine returns. |
+| `test_reader_has_a_lease_before_it_waits_for_the_record` | The lease's request is now followed by its release, which it also requires. |
 | `test_groups_divide_the_nodes_whatever_joins_and_leaves` | A group still needs 80% of the width. From 116 nodes, that width is no longer 40. |
 | `test_small_fleet_survives_a_rack_that_no_failure_domain_names` | It also runs 160, 200 and 250 machines. |
 | `tests/unit/coordinator/test_spare_storage.py` | Each machine has its own address, because nodes with one address now divide one disk. |

@@ -470,6 +470,17 @@ def test_serving_machines_are_told_that_a_restart_needs_their_votes():
     assert (status.needed_machines, status.needed_data_machines) == (("host3", "host4"), ())
 
 
+def test_serving_machine_that_leaves_three_of_six_is_told_that_a_restart_needs_its_vote():
+    cluster = start_machines(6, 2, step_count=14)
+    cluster.run_to_end()
+    serve_job(cluster)
+    reclaim_hosts(cluster, cluster.hosts[4:])
+    signal_hosts(cluster, [last := cluster.hosts[3]])
+    cluster.run_until(lambda: len(get_leader_status(cluster).released_launchers) == 3)
+    assert get_leader_status(cluster).needed_machines == (last.name,)
+    assert len(cluster.checker.newest.voters) == 5
+
+
 def test_next_leader_gives_no_vote_back_to_the_machines_that_a_served_job_has_released():
     cluster = start_machines(9, 5, step_count=14)
     cluster.run_to_end()

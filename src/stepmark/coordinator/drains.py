@@ -304,6 +304,10 @@ class Drains:
         if storage_count < MINIMUM_VOTERS:  # One signalled node keeps its vote.
             kept.update(sorted(leaving.keys() & record.voters)[:1])
             lacks_quorum = not has_majority(record, remaining)
+        elif plan.is_serial_exit and storage_count == MINIMUM_VOTERS:
+            # A restart needs a fourth voter, and only a command that still runs can say so.
+            others = sorted(set(record.voters) - remaining, key=lambda n: (n not in leaving, n))
+            kept.update(others[: MINIMUM_VOTERS - 1] if leaving.keys() & record.voters else others)
         elif not record.get_members().isdisjoint(leaving):  # The absent votes may do no harm.
             kept = record.get_members() - leaving.keys()
         if may_remove_votes and (lacks_quorum or not self._can_store(record, remaining)):

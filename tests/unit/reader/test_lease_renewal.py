@@ -94,7 +94,8 @@ def test_reader_has_a_lease_before_it_waits_for_the_record(read_job, arguments):
     job.get_view = Mock(side_effect=InterruptedError)
     with pytest.raises(InterruptedError):
         read_job(job, *arguments)
-    job.renew_leases.assert_called_with([Command("read")])
+    *_, acquisition, release = (call.args[0] for call in job.renew_leases.call_args_list)
+    assert (acquisition, release) == ([Command("read")], [Command("read", is_last=True)])
 
 
 def test_all_leases_of_a_reader_have_its_client_id():
