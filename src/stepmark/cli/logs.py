@@ -55,7 +55,7 @@ def _copy_logs(job: Job, rank: int | None, archive: Archive) -> None:
             writer = open_external_directory(
                 archive.directory.url, partial_suffix=claim.partial_suffix
             )
-            archive_logs(logs, writer, choose_own_name())
+            archive_logs(logs, writer, choose_own_name(), claim.check_exclusive)
 
 
 def _format_entry(entry: LogEntry) -> str:

@@ -14,7 +14,7 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.parts.archive import FIRST_LOG_NAME, Archive, list_log_names
 from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.fragment_source import RemoteFragmentSource
-from stepmark.protocol.logs import MAX_FILE_BYTES, ReadLogs, read_entry_files
+from stepmark.protocol.logs import MAX_FILE_BYTES, LogEntry, ReadLogs, read_entry_files
 from stepmark.reader.job import Job
 from stepmark.reader.log_merge import SortedLogs
 from stepmark.reader.retention import keep_readable
@@ -59,16 +59,26 @@ def collect_logs(job: Job, rank: int | None, logs: SortedLogs) -> None:
         check_rank(rank, rank_count)
 
 
-def archive_logs(logs: SortedLogs, directory: ExternalDirectory, name: str) -> None:
+def archive_logs(
+    logs: SortedLogs,
+    directory: ExternalDirectory,
+    name: str,
+    check_claim: Callable[[], None] = lambda: None,
+) -> None:
     """Keep the archived entries, whose machines may be gone."""
+
+    def iterate_and_check() -> Iterator[bytes]:
+        yield from logs.iterate_json_lines(omitted)
+        check_claim()
+
     _collect_archived_logs(directory, name, None, logs)
-    omitted = set()
+    omitted = set[LogEntry]()
     if name != FIRST_LOG_NAME:  # Release 0.5.0 has copied the lines of every job to that file.
         start_time = min((entry.unix_time for entry in logs), default=math.inf)
         with closing(SortedLogs()) as first_logs:
             _collect_archived_logs(directory, FIRST_LOG_NAME, None, first_logs)
             omitted = {entry for entry in first_logs if entry.unix_time >= start_time}
-    directory.write_chunks(name, partial(logs.iterate_json_lines, omitted), logs.size_bytes)
+    directory.write_chunks(name, iterate_and_check, logs.size_bytes)
 
 
 def _collect_archived_logs(
