@@ -203,6 +203,32 @@ def test_hook_that_the_first_step_adds_again_is_applied_once(has_handle):
     check_job(run_job)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="second_equal_hook_replaces_restored")
+def test_first_step_may_add_a_hook_for_the_second_time():
+    def run_job(worker):
+        model = nn.Linear(2, 2)
+        for step in worker.steps({"model": model}):
+            if step < 2:
+                model.register_forward_hook(double_output)
+        return len(model._forward_hooks)
+
+    assert LocalWorker(3, [1]).run_job(run_job) == 2
+
+
+def test_credentials_in_a_new_submodule_or_partial_are_not_stored(capsys):
+    def run_job(worker):
+        model = nn.Sequential()
+        for _ in worker.steps({"model": model}):
+            model.append(nn.Tanh())
+            model[-1].api_key = "dummy-" + "key"
+            model.first = functools.partial(double_output, password="dummy-" + "key")
+            model.second = functools.partial(double_output, "dummy-" + "token0OfThisTest1234")
+
+    (worker := LocalWorker(2, [9])).run_job(run_job)
+    assert b"dummy-" not in bytes(worker.snapshot)
+    assert "api_key" in capsys.readouterr().err
+
+
 def test_hook_with_another_closure_is_not_restored_as_an_initial_one():
     def run_job(worker):
         model = nn.Linear(2, 2)

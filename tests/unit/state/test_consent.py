@@ -233,3 +233,18 @@ def test_removed_object_is_discarded_with_consent(accepted):
     with pytest.raises(MismatchError, match="add --allow-change state:counters/b"):
         resume_job(count_steps, "ab", "ac")
     assert resume_job(count_steps, "ab", "ac", [accepted]) == {"a": 6, "c": 3}
+
+
+def test_model_and_its_optimizer_may_be_removed():
+    torch = pytest.importorskip("torch")
+
+    def train(worker, names):
+        models = {name: torch.nn.Linear(1, 1) for name in names}
+        state = {f"{n}_optimizer": torch.optim.Adam(m.parameters()) for n, m in models.items()}
+        for _ in worker.steps(state := state | models):
+            for name, model in models.items():
+                model(torch.ones(1)).backward()
+                state[f"{name}_optimizer"].step()
+        return sorted(state), models["a"].weight.item()
+
+    assert resume_job(train, "ab", "a", ["state"]) == LocalWorker(6).run_job(train, "a")

@@ -1,5 +1,6 @@
 """Recognizes credentials in attributes, so that no snapshot stores them unasked."""
 
+import functools
 import json
 import os
 import re
@@ -39,6 +40,13 @@ def has_unsaved_credential(graph: Graph, name: object, value: object) -> bool:
     return any(
         not _is_in_state(graph, credential) for credential in _list_credentials(graph, name, value)
     )
+
+
+def may_hold_credential(graph: Graph, function: "functools.partial[Any]") -> bool:
+    """A positional argument has no name, so any long text counts."""
+    texts = (v for v in (*function.args, *function.keywords.values()) if is_omitted_text(graph, v))
+    arguments = [*function.keywords.items(), *((None, value) for value in function.args)]
+    return any(texts) or any(has_unsaved_credential(graph, *pair) for pair in arguments)
 
 
 def is_omitted_text(graph: Graph, value: Any) -> bool:

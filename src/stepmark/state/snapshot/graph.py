@@ -348,7 +348,11 @@ class Graph:
         return self._append_node(node, value)
 
     def _describe_callable_or_handle(self, value: Any) -> Composite | None:
+        from stepmark.state.snapshot.credentials import may_hold_credential
+
         if type(value) is functools.partial and self._owner_ids and not vars(value):
+            if may_hold_credential(self, value):
+                return None
             parts = [value.func, value.args, value.keywords]
             return self._describe_container("value", (), parts, instances.PARTIAL_NAME)
         if type(value) is containers.find_class("torch.utils.hooks:RemovableHandle"):
@@ -360,7 +364,14 @@ class Graph:
         return None
 
     def _add_submodule(self, module: Any) -> tuple[int]:
+        from stepmark.state.snapshot.credentials import has_unsaved_credential
+
         fields, name = self._added_fields.pop(id(module)), instances.get_class_name(type(module))
+        fields = fields | {
+            key: UnsavedValue(key, "credential")
+            for key, value in fields.items()
+            if has_unsaved_credential(self, key, value)
+        }
         self.classes[name] = type(module)
         node = self._describe_container("instance", fields, fields.values(), name)
         self._added_references[id(module)] = reference = self._append_node(node, module)

@@ -117,6 +117,12 @@ class HookTables:
             if restored.table.get(restored.hook_id) is restored:
                 if restored.is_replaced():
                     del restored.table[restored.hook_id]
+                    print(
+                        f"warning: the first step has added the hook {restored.hook.__qualname__} "
+                        "again, which replaces the restored one. If the module should have both, "
+                        "the result differs from that of a job without this resume",
+                        file=sys.stderr,
+                    )
                 else:
                     restored.table[restored.hook_id] = restored.hook
         self.restored_hooks = []
