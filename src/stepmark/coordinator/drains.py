@@ -304,12 +304,13 @@ class Drains:
         if storage_count < MINIMUM_VOTERS:  # One signalled node keeps its vote.
             kept.update(sorted(leaving.keys() & record.voters)[:1])
             lacks_quorum = not has_majority(record, remaining)
-        elif plan.is_serial_exit and storage_count == MINIMUM_VOTERS:
-            # A restart needs a fourth voter, and only a command that still runs can say so.
-            others = sorted(set(record.voters) - remaining, key=lambda n: (n not in leaving, n))
-            kept.update(others[: MINIMUM_VOTERS - 1] if leaving.keys() & record.voters else others)
         elif not record.get_members().isdisjoint(leaving):  # The absent votes may do no harm.
             kept = record.get_members() - leaving.keys()
+            absent = sorted(set(record.voters) - remaining - leaving.keys())
+            if plan.is_serial_exit and storage_count == MINIMUM_VOTERS and len(absent) > 1:
+                # A restart needs a fourth voter, and only a command that still runs can say so.
+                others = [*sorted(leaving.keys() & record.voters), *absent]
+                kept = remaining.union(others[: MINIMUM_VOTERS - 1])
         if may_remove_votes and (lacks_quorum or not self._can_store(record, remaining)):
             # The tolerance follows the voters. An absent voter may be needed for the restart.
             removed = record.get_members() - kept
