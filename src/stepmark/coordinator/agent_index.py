@@ -157,6 +157,6 @@ def _summarize(report: AgentReport) -> tuple[object, ...]:
         report.progress.activity,
         report.failure,
         report.upload and (report.upload.error or report.upload.unit_ids or None),
-        report.rewrite is None,
+        report.rewrite and report.rewrite.key,
         report.archive_result and report.archive_result.task_id,
     )

@@ -43,6 +43,12 @@ WASTED_TRANSFER_LIMIT = 3
 """After this many tasks of one object have moved bytes and failed, its bytes are no progress."""
 LOST_REPLACEMENT_LIMIT = 2
 """After this many replacements without a commit, an object is stored again as a whole."""
+MIN_BACKLOG_COUNT = 16
+"""With more waiting repairs, an agent does not wait for the commit of a small object."""
+MAX_DETACHED_COUNT, MAX_DETACHED_BYTES = 256, 4 << 20
+"""The size is that of one object. Together they bound the space that no record names yet."""
+DETACHED_WRITE_SECONDS = 1.0
+"""Each write needs a new plan, so detached tasks wait this long for the others."""
 MAX_DEFERRAL_SECONDS = 1.5 * MAX_CHECKPOINT_SECONDS
 """This long after a commit, no repair is left to the next one."""
 
@@ -82,6 +88,8 @@ class _Task:
     has_advanced: bool = False
     is_long: bool = False
     """The record must list it in open_rewrites, so that it outlasts the generation."""
+    is_detached: bool = False
+    """Its agent is free for the next task, while this one is confirmed and recorded."""
 
     @property
     def source_key(self) -> ObjectKey:
@@ -137,7 +145,12 @@ class Rewrites:
 
     @property
     def tasks(self) -> Mapping[int, _Task]:
-        """By the process id of the agent."""
+        """Those that occupy an agent, by its process id."""
+        return {key: task for key, task in self._tasks.items() if not task.is_detached}
+
+    @property
+    def _tasks(self) -> Mapping[int, _Task]:
+        """Also the detached ones, by their negated attempt, which is no process id."""
         return self._scheduler.running
 
     def inherit_tasks(self, now: float, previous: "Rewrites", record: ControlRecord) -> None:
@@ -154,7 +167,7 @@ class Rewrites:
 
     def list_lasting_tasks(self, record: ControlRecord) -> dict[int, _Task]:
         keys = set(record.index.open_rewrites)
-        return {key: task for key, task in self.tasks.items() if task.rewrite.key[:2] in keys}
+        return {key: task for key, task in self._tasks.items() if task.rewrite.key[:2] in keys}
 
     def is_commit_overdue(self, now: float, record: ControlRecord) -> bool:
         """Call it in each tick, because it also observes the commits."""
@@ -184,11 +197,11 @@ class Rewrites:
         if record.checkpoints is self._planned_checkpoints and self._planned_for == inputs:
             return
         self._planned_checkpoints, self._planned_for = record.checkpoints, inputs
-        keys = [source.key for task in self.tasks.values() for source in task.rewrite.sources]
+        keys = [source.key for task in self._tasks.values() for source in task.rewrite.sources]
         self.plan = create_repair_plan(
             self._context, record, storage, recently_absent, keys, expects_commit
         )
-        for task in self.tasks.values():
+        for task in self._tasks.values():
             if self._has_live_sources(task):  # A holder may have returned, or moved.
                 holders = _resolve_holders(record, storage, task.rewrite.sources)
                 task.rewrite = replace(task.rewrite, holders=holders)
@@ -207,27 +220,29 @@ class Rewrites:
     def advance_tasks(
         self, now: float, record: ControlRecord, storage: StorageMap, limits: RewriteLimits
     ) -> None:
-        agents = {*limits.idle_agents, *limits.rank_agents} if self.tasks else set()
-        for process_id, task in list(self.tasks.items()):
+        agents = {*limits.idle_agents, *limits.rank_agents} if self._tasks else set()
+        for process_id, task in list(self._tasks.items()):
             if error := self._advance_task(now, record, process_id, task):
                 self._record_failure(now, record, process_id, error)
             elif not self._is_task_needed(task, storage, limits, process_id in agents):
                 self._cancel_task(process_id)
-            task.is_long |= now - task.start_time > self._context.config.failure_timeout / 2
+            elif not task.is_detached:
+                task.is_long |= now - task.start_time > self._context.config.failure_timeout / 2
+        self._detach_tasks(now)
         self._schedule_write(now, record)
         self._confirmations = {
-            task.attempt: task.confirmation for task in self.tasks.values() if task.confirmation
+            task.attempt: task.confirmation for task in self._tasks.values() if task.confirmation
         }
         self._cancel_stalled_task(now, agents)
         if self.plan.repairs and storage.can_store():
             self._start_tasks(now, record, storage, limits)
         self.is_moving_data = bool(self._proposed_keys) or any(
-            self._is_task_moving(now, process_id, task) for process_id, task in self.tasks.items()
+            self._is_task_moving(now, process_id, task) for process_id, task in self._tasks.items()
         )
 
     def cancel_if_stored_on(self, drained_nodes: Set[int]) -> None:
         """A task may have started before the drain."""
-        for process_id, task in list(self.tasks.items()):
+        for process_id, task in list(self._tasks.items()):
             if task.stored and not drained_nodes.isdisjoint(task.stored.holders):
                 self._cancel_task(process_id)
 
@@ -239,7 +254,7 @@ class Rewrites:
         replacements: dict[ObjectKey, StoredObject] = {}
         if not restoring_keys:
             self.restoring_objects = {}
-        for process_id, task in list(self.tasks.items()) if self._is_write_due else ():
+        for process_id, task in list(self._tasks.items()) if self._is_write_due else ():
             if not task.is_ready or task.stored is None:
                 continue
             self._scheduler.end_task(process_id)
@@ -274,20 +289,37 @@ class Rewrites:
         self.has_garbage = False
 
     def list_open_attempts(self) -> list[int]:
-        return [task.attempt for task in self.tasks.values()]
+        return [task.attempt for task in self._tasks.values()]
 
     def list_open_rewrites(self) -> tuple[tuple[int, int], ...]:
-        return tuple(task.rewrite.key[:2] for task in self.tasks.values() if task.is_long)
+        return tuple(task.rewrite.key[:2] for task in self._tasks.values() if task.is_long)
+
+    def _detach_tasks(self, now: float) -> None:
+        """A widening is never detached, because its disks are full."""
+        waiting_count = len(self.plan.repairs) - len(self._tasks) - len(self._proposed_keys)
+        if waiting_count <= MIN_BACKLOG_COUNT or self.plan.is_widening:
+            return
+        tasks = self.tasks
+        free_count = MAX_DETACHED_COUNT - (len(self._tasks) - len(tasks))
+        for process_id, task in tasks.items():
+            is_small = task.stored is not None and task.stored.size <= MAX_DETACHED_BYTES
+            if is_small and free_count > 0 and not task.is_long:
+                task.is_detached, free_count = True, free_count - 1
+                self._agent_failure_times.pop(process_id, None)
+                self._scheduler.end_task(process_id)
+                self._scheduler.start_task(now, -task.attempt, task.source_key, task)
 
     def _schedule_write(self, now: float, record: ControlRecord) -> None:
         """The wait ends before the presence checks expire."""
-        ready_count = sum(task.is_ready for task in self.tasks.values())
+        ready_count = sum(task.is_ready for task in self._tasks.values())
         self._first_ready_time = (self._first_ready_time or now) if ready_count else None
         seconds = WRITE_INTERVAL_SECONDS_PER_RANK * record.world_size
+        is_small = record.world_size < LARGE_JOB_RANKS
+        if any(task.is_detached for task in self._tasks.values()):
+            seconds, is_small = max(seconds, DETACHED_WRITE_SECONDS), False
         seconds = min(seconds, self._context.config.failure_timeout / 2)
         is_overdue = now - (self._first_ready_time or now) >= seconds
-        is_small = record.world_size < LARGE_JOB_RANKS
-        self._is_write_due = is_small or is_overdue or ready_count == len(self.tasks)
+        self._is_write_due = is_small or is_overdue or ready_count == len(self._tasks)
 
     def _is_task_needed(
         self, task: _Task, storage: StorageMap, limits: RewriteLimits, is_agent_allowed: bool
@@ -319,16 +351,16 @@ class Rewrites:
     def _preempt_tasks(self, now: float, limits: RewriteLimits) -> None:
         """Cancel the last tasks of later priorities if the urgent repairs lack agents."""
         repairs, priority = self.plan.repairs, min(limits.rank_priority, limits.start_priority)
-        running = {task.source_key for task in self.tasks.values()} | self._proposed_keys
+        running = {task.source_key for task in self._tasks.values()} | self._proposed_keys
         urgent = takewhile(lambda key: repairs[key].priority <= priority, repairs)
         waiting_count = sum(k not in running and self._scheduler.is_due(now, k) for k in urgent)
         if not waiting_count:
             return
         agents = chain(*self._choose_agents(now, limits))
-        missing_count = waiting_count - sum(key not in self.tasks for key in agents)
+        missing_count = waiting_count - sum(key not in self._tasks for key in agents)
         later = [
             (repair.priority, task.start_time, process_id)
-            for process_id, task in self.tasks.items()
+            for process_id, task in self._tasks.items()
             if (repair := repairs.get(task.source_key)) and not task.stored
             if repair.priority > limits.rank_priority
             and process_id not in self._agent_failure_times
@@ -343,19 +375,20 @@ class Rewrites:
         idle, ranks = self._choose_agents(now, limits)
         is_rank_required = not idle
         idle, ranks = (
-            [key for key in keys[::-1] if key not in self.tasks] for keys in (idle, ranks)
+            [key for key in keys[::-1] if key not in self._tasks] for keys in (idle, ranks)
         )
         throttled_count = max(2, len(self._context.registry.agents) // 8)
-        busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
+        busy = {source.key for task in self._tasks.values() for source in task.rewrite.sources}
         busy |= self._proposed_keys
+        task_count = len(self.tasks)
         for repair in self.plan.repairs.values():
             if repair.priority > limits.start_priority or not (idle or ranks):
                 return
             is_urgent = repair.priority <= limits.rank_priority or repair.redundancy <= 0
             agents = idle or (ranks if is_urgent or is_rank_required else [])
-            is_at_limit = limits.is_throttled and len(self.tasks) >= throttled_count
+            is_at_limit = limits.is_throttled and task_count >= throttled_count
             if repair.priority is Priority.WIDENING:  # Each takes space before it frees some.
-                is_at_limit = len(self.tasks) >= throttled_count // 2
+                is_at_limit = task_count >= throttled_count // 2
             if not agents or (is_at_limit and not is_urgent):
                 continue
             keys = [source.key for source in repair.sources]
@@ -371,6 +404,7 @@ class Rewrites:
                 rewrite = self._create_rewrite(record, storage, repair, limits)
                 task = _Task(rewrite, rewrite.key.attempt, now, placement, bool(self.last_error))
                 self._scheduler.start_task(now, agents.pop(), keys[0], task)
+                task_count += 1
 
     def _create_rewrite(
         self, record: ControlRecord, storage: StorageMap, repair: Repair, limits: RewriteLimits
@@ -411,11 +445,11 @@ class Rewrites:
 
     def _cancel_stalled_task(self, now: float, agents: Iterable[int]) -> None:
         """Without another agent, the task goes on: it may only be slow."""
-        for process_id, task in self.tasks.items():
+        for process_id, task in self._tasks.items():
             if task.confirmation is None and (
                 error := self._scheduler.describe_stall(now, process_id)
             ):
-                if all(agent in self.tasks for agent in agents):
+                if all(agent in self._tasks for agent in agents):
                     self.last_error = self._describe_error(process_id, error)
                 else:
                     self._scheduler.double_timeout(task.source_key)
@@ -473,7 +507,7 @@ class Rewrites:
     def _record_failure(
         self, now: float, record: ControlRecord, process_id: int, error: str
     ) -> None:
-        task = self.tasks[process_id]
+        task = self._tasks[process_id]
         source = task.rewrite.sources[0]
         self._end_failed_task(now, process_id, error)
         if source.key not in self.plan.live_keys:
