@@ -1,7 +1,9 @@
 """Machines come and go for a long time, and no table grows with their number."""
 
 import functools
+import gc
 import operator
+import weakref
 from collections import Counter, deque
 
 import pytest
@@ -14,7 +16,7 @@ from tests.simulation.fleet_faults import MACHINE_ROLES
 from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.notice_faults import send_notice
 from tests.simulation.packing_model import PackingModel
-from tests.simulation.scenario_steps import has_full_redundancy
+from tests.simulation.scenario_steps import find_agent, has_full_redundancy, start_cluster
 
 MACHINE_COUNT = 5
 SMALL_LIMITS = {
@@ -125,3 +127,15 @@ def test_record_and_tables_stay_bounded_while_machines_are_replaced(monkeypatch,
     growth = lowest_after - highest_before
     assert not [name for name in growth if growth[name] > 2], growth
     assert cluster.list_events("extra_agent") and cluster.list_events("appointment")
+
+
+def test_ended_generation_is_freed_without_a_garbage_collection():
+    cluster = start_cluster(step_count=1000)
+    leader = weakref.ref(cluster.find_leader().machine.leader)
+    gc.disable()
+    try:
+        find_agent(cluster, 0).kill_worker()
+        cluster.run_until_step(cluster.get_committed_step() + 10)
+        assert leader() is None
+    finally:
+        gc.enable()

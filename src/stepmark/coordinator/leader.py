@@ -91,10 +91,10 @@ class Leader:
         self.set_commit = SetCommit(
             context, self.record, self._attempts.allocate_number, previous_attempt
         )
-        self.rewrites = Rewrites(context, self.generation, self._attempts.allocate_number)
-        self.archive = ArchiveSchedule(
-            context, self.generation, lambda: self.rewrites.import_count > 0
-        )
+        # A reference to self would keep an ended generation until a rare garbage collection.
+        rewrites = Rewrites(context, self.generation, self._attempts.allocate_number)
+        self.rewrites = rewrites
+        self.archive = ArchiveSchedule(context, self.generation, lambda: rewrites.import_count > 0)
         self.moves = Moves(context, history, self.record)
         self.drains = Drains(context)
         self.evacuation = Evacuation(context)

@@ -103,6 +103,14 @@ def restore_object(transfers, stored, is_bounded=False):
     )
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/milestone_backlog_downloads_whole_segments.md")
+def test_archive_copy_downloads_only_its_share_of_a_merged_segment(storage, transfers):
+    stored = storage.upload_object(bytes(8 << 20), storage.holders, 2)
+    transfer = Transfer(JOB_ID)
+    transfers._spool_sources(Rewrite(stored.key, (stored,), (100,), (), None), transfer)
+    assert transfer.total_bytes < stored.size / 2
+
+
 def test_repair_keeps_a_bounded_share_of_the_part_resident(storage, damaged, transfers):
     key = damaged.key._replace(attempt=99)
     rewrite = Rewrite(key, (damaged,), (damaged.size,), (), None)
