@@ -314,8 +314,12 @@ class AwaitedSender:
                 self._replace_stream(slow, spare, is_kept=slow not in early)
 
     def _drop_slow_stream(self, seconds: float) -> bool:
-        """The stored streams are compared too, because the slow one may be the last."""
-        streams = (s for s in self.streams if s.is_active or s.blocked_seconds < seconds)
+        """The stored streams are compared too, because the slow one may be the last.
+
+        A replacement is exempt: it starts late, so the upload waits for it at any rate.
+        """
+        originals = self.streams[: len(self._hashers)]
+        streams = (s for s in originals if s.is_active or s.blocked_seconds < seconds)
         return drop_slow_stream(streams, seconds)
 
     def _update_delivery(self, now: float, stream: AwaitedStream) -> None:

@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 from contextlib import closing
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -253,7 +254,10 @@ def test_last_stream_is_dropped_if_it_alone_has_delayed_the_upload(is_slow_strea
             stream.connection, stream.phase = connection, "stored"
         sender.streams[0].blocked_seconds = 2.0
         sender.streams[is_slow_stream_stored].phase = "closing"
+        sender.streams.append(replacement := replace(sender.streams[1], phase="sending"))
+        replacement.blocked_seconds = 100.0
         assert sender._drop_slow_stream(1.0) != is_slow_stream_stored
+        assert replacement.is_active
 
 
 def test_output_is_stored_while_the_part_is_uploading(storage):

@@ -159,7 +159,7 @@ class Rewrites:
         self._committed_step, self._commit_time = previous._committed_step, previous._commit_time
         self._lost_replacement_counts = previous._lost_replacement_counts
         lasting_tasks = previous.list_lasting_tasks(record)
-        for process_id in previous.tasks.keys() - lasting_tasks.keys():
+        for process_id in previous._tasks.keys() - lasting_tasks.keys():
             previous._cancel_task(process_id)
         for process_id, task in lasting_tasks.items():
             task.attempt, task.confirmation, task.is_ready = self._allocate_attempt(), None, False
