@@ -21,6 +21,7 @@ from tests.simulation.reclaim_cluster import (
 from tests.simulation.scenario_steps import find_agent
 from tests.simulation.signalled_command import SignalledCommand, fetch_relayed_status
 from tests.simulation.sweep import run_seed
+from tests.simulation.transfer_model import Transfers
 
 PART_SECONDS = 10.0
 
@@ -198,3 +199,30 @@ def test_job_keeps_the_promises_of_notices_under_random_faults(phase):
     results = [run_seed(seed) for seed in seeds]
     assert {result.seed: result.error for result in results if result.error} == {}
     assert any(event.name == "safe" for result in results for event in result.events)
+
+
+def test_endangered_object_leaves_a_slow_agent_within_the_notice(monkeypatch):
+    """The first agent that repairs a part advances by one byte each second."""
+    settings = create_settings(8, 1, 0.5, config_type=LargeJobConfig)
+    cluster, slow_agents = ReclaimCluster(settings), []
+    cluster.run_until(lambda: cluster.list_events("running"))
+    cluster.commit_checkpoint()
+    cluster.send_command(Command("pin", cluster.get_committed_step(), edit_id=1))
+    cluster.run_for(3.0)
+    rewrite_object = Transfers.rewrite_object
+
+    def rewrite_slowly(transfers, action):
+        if action.rewrite.key.kind == "part" and not slow_agents:
+            slow_agents.append(transfers._agent)
+            while "rewrite" not in transfers.cancelled:
+                transfers._agent.machine.rewrite_progress += 1
+                yield 1.0
+        return (yield from rewrite_object(transfers, action))
+
+    monkeypatch.setattr(Transfers, "rewrite_object", rewrite_slowly)
+    busy = [find_agent(cluster, 0).host, cluster.find_leader().host]
+    for host in [host for host in cluster.hosts if host not in busy][-3:]:
+        cluster.signal_host(host, 30.0)
+    cluster.wait_for_commands()
+    assert slow_agents and all(event["message"] for event in cluster.list_events("reclaimed"))
+    assert count_spare_fragments(cluster.checker.newest.iterate_objects(), []) >= 0

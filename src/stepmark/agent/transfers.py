@@ -2,7 +2,7 @@
 
 import math
 from collections import ChainMap
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
 
@@ -263,16 +263,20 @@ class Transfers:
             self._rewrite_uploader,
             transfer,
             lambda size: SpoolView(spool, spool.allocate_buffer(size + 1)[:size]),
-            lambda: self._spool_sources(rewrite, transfer)[0],
+            lambda avoided_ids: self._spool_sources(rewrite, transfer, avoided_ids)[0],
         )
 
-    def _create_paced_source(self, rewrite: Rewrite, serial_count: int = 1) -> FragmentSource:
+    def _create_paced_source(
+        self, rewrite: Rewrite, serial_count: int = 1, avoided_ids: Collection[int] = ()
+    ) -> FragmentSource:
         """serial_count fragments, one after another, take as long as the object at its rate."""
         rate = _get_paced_rate(rewrite)
         rate = rate and rate * serial_count / rewrite.sources[0].data_count
-        return PacedFragmentSource(self.source, rate)
+        return PacedFragmentSource(self.source, rate, avoided_ids)
 
-    def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> tuple[BlockView, bytes]:
+    def _spool_sources(
+        self, rewrite: Rewrite, transfer: Transfer, avoided_ids: Collection[int] = ()
+    ) -> tuple[BlockView, bytes]:
         """Concatenate the sources in a temporary file. Return it with the digest it must have."""
 
         def report_progress(size: int) -> None:
@@ -290,7 +294,11 @@ class Transfers:
                 )
                 return view, source.digest
             digests = download_object(
-                self._create_paced_source(rewrite), source, view, transfer, spool
+                self._create_paced_source(rewrite, avoided_ids=avoided_ids),
+                source,
+                view,
+                transfer,
+                spool,
             )
             if rewrite.sizes == (source.size,):
                 return view, source.digest

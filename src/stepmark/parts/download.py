@@ -1,5 +1,6 @@
 """Reads an object from its fragments, in parallel, and verifies it."""
 
+import itertools
 import mmap
 import time
 import zlib
@@ -22,6 +23,8 @@ from stepmark.quorum.record import Part, SharedContent, StoredObject
 READ_BYTES = 1 << 20
 SLOW_READ_SECONDS = 1.0
 SLOW_READ_FACTOR = 3
+MIN_BYTES_PER_SECOND = 2e6
+"""Of a whole download. It gives a read its limit until half of the others have finished."""
 
 
 class _SlowReadError(Exception):
@@ -142,13 +145,17 @@ def _read_required_fragments(
     errors: dict[int, BaseException] = {}
 
     def read(number: int) -> list[memoryview]:
-        start_time = time.monotonic()
+        start_time, chunk_counts = time.monotonic(), itertools.count(1)
 
         def begin_chunk() -> None:
             workspace.count_access(READ_BYTES)
-            if number in postponed or 2 * len(durations) < stored.data_count:
+            if number in postponed:
                 return
-            limit = SLOW_READ_SECONDS + SLOW_READ_FACTOR * max(durations)
+            if 2 * len(durations) < stored.data_count:
+                size = next(chunk_counts) * READ_BYTES * stored.data_count
+                limit = SLOW_READ_SECONDS + size / MIN_BYTES_PER_SECOND
+            else:
+                limit = SLOW_READ_SECONDS + SLOW_READ_FACTOR * max(durations)
             has_alternative = any(is_reachable[n] and n not in postponed for n in unread[:])
             if has_alternative and time.monotonic() - start_time > limit:
                 raise _SlowReadError

@@ -1,7 +1,7 @@
 """Reads single fragments from storage nodes."""
 
 import socket
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from typing import Protocol
@@ -116,14 +116,21 @@ class RemoteFragmentSource:
 class PacedFragmentSource:
     """Each read has the rate of ReadFragment.bytes_per_second."""
 
-    def __init__(self, source: RemoteFragmentSource, bytes_per_second: float | None) -> None:
+    def __init__(
+        self,
+        source: RemoteFragmentSource,
+        bytes_per_second: float | None,
+        avoided_ids: Collection[int] = (),
+    ) -> None:
+        """A download asks the nodes of avoided_ids last."""
+        self._avoided_ids = avoided_ids
         self._source, self._bytes_per_second = source, bytes_per_second
 
     def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
         return self._source.open(fragment, node_id, self._bytes_per_second)
 
     def is_reachable(self, node_id: int) -> bool:
-        return self._source.is_reachable(node_id)
+        return node_id not in self._avoided_ids and self._source.is_reachable(node_id)
 
     def get_name(self, node_id: int) -> str:
         return self._source.get_name(node_id)

@@ -99,17 +99,25 @@ class ObjectSender:
         """In each share, of the next stripe."""
         self._start_time = time.monotonic()
 
-    def send_fragments(self, slow_stream_seconds: float | None, spare_count: int) -> bytes | None:
+    def send_fragments(
+        self,
+        slow_stream_seconds: float | None,
+        spare_count: int,
+        may_drop_only_stream: bool = False,
+    ) -> bytes | None:
         """Return the digest of the object as it was read. At most one slow stream is dropped.
 
         Return None once more than spare_count streams have failed, as the code is then too wide.
         """
+        min_count = 1 if may_drop_only_stream else 2
         with closing(self._iterate_rounds()) as rounds:
             for _ in rounds:
                 self._transfer.check_cancelled()
                 if sum(stream.error is not None for stream in self._streams) > spare_count:
                     return None
-                if slow_stream_seconds and drop_slow_stream(self._streams, slow_stream_seconds):
+                if slow_stream_seconds and drop_slow_stream(
+                    self._streams, slow_stream_seconds, min_count
+                ):
                     slow_stream_seconds = None
         return self._copy.hasher.compute_digest()
 
@@ -153,12 +161,12 @@ def choose_range_bytes(code: ErasureCode) -> int:
     return range_bytes
 
 
-def drop_slow_stream(streams: Iterable[Stream], seconds: float) -> bool:
-    """Fail a stream that makes progress but delays all the others."""
+def drop_slow_stream(streams: Iterable[Stream], seconds: float, min_count: int = 2) -> bool:
+    """Fail a stream that makes progress but delays all the others, among at least min_count."""
     active = sorted((s for s in streams if s.connection), key=lambda s: s.blocked_seconds)
-    if len(active) < 2 or active[-1].blocked_seconds < seconds:
+    if len(active) < min_count or active[-1].blocked_seconds < seconds:
         return False
-    others = statistics.fmean(stream.blocked_seconds for stream in active[:-1])
+    others = statistics.fmean([stream.blocked_seconds for stream in active[:-1]] or [0.0])
     if active[-1].blocked_seconds < seconds + 10 * others:
         return False
     active[-1].close_with_error(

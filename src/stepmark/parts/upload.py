@@ -6,6 +6,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -29,6 +30,14 @@ AVOID_SECONDS = 60.0
 RESERVED_HOLDER_COUNT = 3
 MIN_NARROWED_DATA_COUNT = 16
 """Down to it, an awaited upload narrows its code to keep holders in reserve for slow ones."""
+
+
+class SlowTargetRule(NamedTuple):
+    """When a repair leaves a target, whose stream may have no other to be compared with."""
+
+    blocked_seconds: float
+    node_count: int
+    """The targets that it still needs. Only one beyond these is left."""
 
 
 class _ConnectTimeoutError(TimeoutError):
@@ -90,15 +99,18 @@ class Uploader:
         numbers: Sequence[int],
         nodes: list[Holder],
         transfer: Transfer,
+        slow_rule: SlowTargetRule,
     ) -> dict[int, int]:
         """Store only these fragments, and return their holders by number. Raises as upload_object.
 
         stored.digest is that of code.view. Removes the holders and the failed nodes from nodes.
         """
         failed_streams: list[Stream] = []
+        now = time.monotonic()
+        nodes.sort(key=lambda node: self._avoid_until.get(node.node_id, 0.0) > now)
         placement = Placement(tuple(nodes), code.parity_count)
         holders = len(nodes) >= len(numbers) and self._place_fragments(
-            code, stored, numbers, placement, nodes, failed_streams, transfer
+            code, stored, numbers, placement, nodes, failed_streams, transfer, slow_rule
         )
         if not holders:
             errors = "; ".join(f"{stream.holder.name}: {stream.error}" for stream in failed_streams)
@@ -126,6 +138,7 @@ class Uploader:
         nodes: list[Holder],
         failed_streams: list[Stream],
         transfer: Transfer,
+        slow_rule: SlowTargetRule | None = None,
     ) -> tuple[int, ...] | None:
         """Return the holders, or None if the code is too wide. Removes failed nodes from nodes."""
         width = len(numbers)
@@ -134,7 +147,9 @@ class Uploader:
         chosen = sorted(nodes[:width], key=lambda node: node.node_id == placement.local_node_id)
         streams = [Stream(number, holder) for number, holder in zip(numbers, chosen, strict=True)]
         while streams:
-            may_drop_node = len(nodes) > code.parity_count + 1
+            may_drop_node = len(nodes) > (
+                slow_rule.node_count if slow_rule else code.parity_count + 1
+            )
             spares = [node for node in nodes if node not in chosen]
             if transfer.is_awaited and code.share_size >= MIN_SHARE_BYTES:
                 results = self._send_awaited_fragments(
@@ -147,7 +162,14 @@ class Uploader:
                 spares = [node for node in nodes if node not in chosen]
             else:
                 self._send_fragments(
-                    code, stored, streams, may_drop_node, len(spares), placement, transfer
+                    code,
+                    stored,
+                    streams,
+                    may_drop_node,
+                    len(spares),
+                    placement,
+                    transfer,
+                    slow_rule,
                 )
             failed = [stream for stream in streams if stream.error]
             for stream in failed:
@@ -176,6 +198,7 @@ class Uploader:
         spare_count: int,
         placement: Placement,
         transfer: Transfer,
+        slow_rule: SlowTargetRule | None,
     ) -> None:
         is_gated = transfer.gating is not None and code.share_size > ROUND_BYTES
         transfer.planned_bytes += sum(code.get_fragment_size(stream.number) for stream in streams)
@@ -189,7 +212,12 @@ class Uploader:
             with ThreadPoolExecutor(len(streams)) as executor:
                 list(executor.map(open_stream, streams))
             sender = (GatedSender if is_gated else ObjectSender)(code, streams, transfer)
-            digest = sender.send_fragments(self._timeout if may_drop_node else None, spare_count)
+            seconds = slow_rule.blocked_seconds if slow_rule else self._timeout
+            digest = sender.send_fragments(
+                seconds if may_drop_node else None,
+                spare_count,
+                may_drop_only_stream=bool(slow_rule),
+            )
             if digest is None:
                 return
             if digest != stored.digest:

@@ -1,6 +1,7 @@
 """Repairs of single fragments, on real fragment servers."""
 
 import random
+import time
 from contextlib import closing
 
 import pytest
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 from stepmark.agent.actions import StartRewrite
 from stepmark.agent.pacing import MINIMUM_BYTES_PER_SECOND
 from stepmark.agent.transfers import Transfers
+from stepmark.parts import download, fragment_repair
+from stepmark.parts.blocks import BlockView
 from stepmark.parts.coding import compute_share_size
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import AgentDirective, FragmentReplacement, Placement, Rewrite
@@ -99,6 +102,54 @@ def test_corrupt_fragment_is_rebuilt_and_not_copied(storage):
     result, _ = run_repair(storage, stored, (1, 3), may_copy=True)
     assert result.stored.holders == (1, 7, 3, 8, 5, 6)
     assert read_fragments(storage, result.stored)[3][-4096:] == files[3][-4096:]
+
+
+@pytest.mark.parametrize("may_copy", [False, True])
+def test_slow_target_gives_way_to_the_next_one(storage, monkeypatch, may_copy):
+    """The fragment is larger than the sockets' buffers, and never stalls for a timeout."""
+    monkeypatch.setattr(fragment_repair, "SLOW_READ_FACTOR", 0, raising=False)
+    stored, _ = store_object(storage, 64 << 20)
+    write = storage.servers[7].store.write
+
+    def write_slowly(fragment, size, begin, receive_into, receive_digest):
+        write(fragment, size, begin, lambda b: (time.sleep(0.3), receive_into(b)), receive_digest)
+
+    storage.servers[7].store.write = write_slowly
+    assert run_repair(storage, stored, (1,), may_copy)[0].stored.holders[1] in (8, 9)
+
+
+def test_fragment_of_a_slow_holder_is_rebuilt_and_not_copied(storage, monkeypatch):
+    stored, files = store_object(storage, 24 << 20)
+    iterate_fragment = fragment_repair.iterate_fragment
+
+    def iterate_slowly(*arguments):
+        for data in iterate_fragment(*arguments):
+            time.sleep(1.1)
+            yield data
+
+    monkeypatch.setattr(fragment_repair, "iterate_fragment", iterate_slowly)
+    result, total_bytes = run_repair(storage, stored, (1,), may_copy=True)
+    assert total_bytes > stored.size
+    assert read_fragments(storage, result.stored)[1] == files[1]
+
+
+def test_download_of_a_copied_object_leaves_a_slow_holder(storage, monkeypatch):
+    """With one data fragment, no finished read shows that the holder is slow."""
+    stored, finished_numbers = storage.upload_object(bytes(SIZE), storage.holders[:3], 2), []
+    iterate_fragment = download.iterate_fragment
+
+    def iterate_slowly(source, stored, number, ranges, transfer, begin_chunk):
+        def begin_late():
+            time.sleep(0.0 if number else 1.6)
+            begin_chunk()
+
+        yield from iterate_fragment(source, stored, number, ranges, transfer, begin_late)
+        finished_numbers.append(number)
+
+    monkeypatch.setattr(download, "iterate_fragment", iterate_slowly)
+    view = BlockView(memoryview(bytearray(SIZE)))
+    download.download_object(storage.create_source(), stored, view, Transfer(JOB_ID))
+    assert finished_numbers in ([1], [2])
 
 
 def test_fragment_goes_to_the_next_target_if_one_is_down(storage):

@@ -43,6 +43,10 @@ WASTED_TRANSFER_LIMIT = 3
 """After this many tasks of one object have moved bytes and failed, its bytes are no progress."""
 LOST_REPLACEMENT_LIMIT = 2
 """After this many replacements without a commit, an object is stored again as a whole."""
+SLOW_TASK_SECONDS, SLOW_TASK_FACTOR = 5.0, 10
+"""During a notice, an older task that is so many times slower than the fastest goes elsewhere."""
+MIN_EXPECTED_BYTES_PER_SECOND = 20e6
+"""It stands for the fastest task until one has exceeded it."""
 MIN_BACKLOG_COUNT = 16
 """With more waiting repairs, an agent does not wait for the commit of a small object."""
 MAX_DETACHED_COUNT, MAX_DETACHED_BYTES = 256, 4 << 20
@@ -95,6 +99,12 @@ class _Task:
     def source_key(self) -> ObjectKey:
         return self.rewrite.sources[0].key
 
+    def estimate_read_bytes(self) -> float:
+        source, replacement = self.rewrite.sources[0], self.rewrite.replacement
+        if replacement and replacement.may_copy:
+            return source.size * len(replacement.numbers) / source.data_count
+        return sum(self.rewrite.sizes)
+
     @property
     def kept_holders(self) -> set[int]:
         """Those of the source's holders that get no fragment, and still count afterwards."""
@@ -136,6 +146,9 @@ class Rewrites:
         self._lost_replacement_counts: Counter[ObjectKey] = Counter()
         """Such a task may have crashed its agent, or left fragments that only a new key deletes."""
         self._committed_step, self._commit_time = -1, 0.0
+        self._best_bytes_per_second = MIN_EXPECTED_BYTES_PER_SECOND
+        self._moved_keys: set[ObjectKey] = set()
+        """Each object leaves a slow agent only once, because the cause may be elsewhere."""
         self._agent_failure_times: dict[int, float] = {}
         self._successful_agents: set[int] = set()
 
@@ -157,6 +170,7 @@ class Rewrites:
         """Continue the previous generation's tasks whose fragments record still protects."""
         self._agent_failure_times = previous._agent_failure_times
         self._committed_step, self._commit_time = previous._committed_step, previous._commit_time
+        self._moved_keys = previous._moved_keys
         self._lost_replacement_counts = previous._lost_replacement_counts
         lasting_tasks = previous.list_lasting_tasks(record)
         for process_id in previous._tasks.keys() - lasting_tasks.keys():
@@ -236,6 +250,10 @@ class Rewrites:
         self._cancel_stalled_task(now, agents)
         if self.plan.repairs and storage.can_store():
             self._start_tasks(now, record, storage, limits)
+        if storage.signalled_nodes:
+            self._cancel_slow_tasks(now, limits)
+        else:
+            self._moved_keys, self._best_bytes_per_second = set(), MIN_EXPECTED_BYTES_PER_SECOND
         self.is_moving_data = bool(self._proposed_keys) or any(
             self._is_task_moving(now, process_id, task) for process_id, task in self._tasks.items()
         )
@@ -456,6 +474,30 @@ class Rewrites:
                     self._end_failed_task(now, process_id, error)
                 return
 
+    def _cancel_slow_tasks(self, now: float, limits: RewriteLimits) -> None:
+        """A notice is shorter than the stall timeout. The next tick gives them to free agents."""
+        free_count: int | None = None
+        for process_id, task in self.tasks.items():
+            repair, seconds = self.plan.repairs.get(task.source_key), now - task.start_time
+            report = self._context.registry.find_agent(process_id)
+            if not (repair and report) or task.stored or seconds < SLOW_TASK_SECONDS:
+                continue
+            is_urgent = repair.redundancy <= 0 and repair.priority <= limits.start_priority
+            moved_bytes = report.rewrite_progress if task.has_advanced else 0
+            is_slow = SLOW_TASK_FACTOR * moved_bytes < self._best_bytes_per_second * seconds
+            if not (is_urgent and is_slow) or task.source_key in self._moved_keys:
+                continue
+            if free_count is None:
+                agents = {*limits.idle_agents, *limits.rank_agents}
+                free_count = len(agents - self._tasks.keys() - self._agent_failure_times.keys())
+            if free_count:
+                free_count -= 1
+                self._cancel_task(process_id)
+                self._moved_keys.add(task.source_key)
+                self._agent_failure_times[process_id] = now
+                error = self._describe_error(process_id, f"{moved_bytes} bytes in {seconds:.0f} s")
+                self._context.log_event("rewrite_failed", rank=task.source_key.rank, message=error)
+
     def _describe_error(self, process_id: int, error: str) -> str:
         report = self._context.registry.find_agent(process_id)
         return f"{report.info.name}: {error}" if report else error
@@ -484,6 +526,8 @@ class Rewrites:
             if is_widening and stored.data_count <= task.rewrite.sources[0].data_count:
                 return "too few storage nodes have room for a wider code"
             task.stored = stored
+            rate = task.estimate_read_bytes() / max(now - task.start_time, 0.1)
+            self._best_bytes_per_second = max(self._best_bytes_per_second, rate)
             self._successful_agents.add(process_id)
             task.confirmation = HolderConfirmation(
                 self._context, self._generation, task.attempt, [stored], task.kept_holders
