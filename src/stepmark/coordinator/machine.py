@@ -302,13 +302,14 @@ class CoordinatorMachine:
     def start_probe(self, now: float) -> int | None:
         """Return the probe that confirms a claim of a quorum, or None if there is no such claim."""
         self.observe_clock(now)
-        return self.proposer.request_probe() if self._has_quorum(now) else None
+        return self.proposer.request_probe() if self.may_confirm_probe(now) else None
 
     def is_probe_confirmed(self, probe: int) -> bool:
         return self.proposer.is_probe_confirmed(probe, self.registry.get_acceptors())
 
     def may_confirm_probe(self, now: float) -> bool:
-        return self._has_quorum(now)
+        """On a slow link, the reports arrive in bursts, between which _has_quorum is false."""
+        return self._has_quorum(now, silence_timeouts=1.0)
 
     def hears_leader(self, now: float) -> bool:
         """Whether another coordinator of this job has recently reported a quorum."""
@@ -419,13 +420,13 @@ class CoordinatorMachine:
             return record
         return None
 
-    def _has_quorum(self, now: float) -> bool:
+    def _has_quorum(self, now: float, silence_timeouts: float = 0.5) -> bool:
         """Whether it leads a quorum that has recently reported. No commit depends on it.
 
         Nodes whose connection was reset may have elected a successor, which only a probe rules out.
         """
         proposer, registry, context = self.proposer, self.registry, self.context
-        max_silence_seconds = context.config.failure_timeout / 2
+        max_silence_seconds = silence_timeouts * context.config.failure_timeout
         followers = {
             node: report
             for node, report in registry.get_acceptors().items()

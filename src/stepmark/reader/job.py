@@ -52,6 +52,8 @@ from stepmark.transport.sockets import Address
 READ_TIMEOUT_SECONDS = 10.0
 FAILOVER_SECONDS = 30.0
 """Once a coordinator has answered, a command waits this long for its next answer."""
+SLOW_LEADER_TIMEOUTS = 6
+"""While a leader has a quorum, a read waits this many more failure timeouts for its reply."""
 MAX_PENDING_RENEWALS = 64
 """For each coordinator. A slow leader's reply may take longer than a lease lasts."""
 MAX_LATE_READ_FAILURES = 5
@@ -416,8 +418,12 @@ class Job:
         return CommittedView(record, self._remote_source, reply.timeline)
 
     def _wait_for_leader(self, status: JobStatus, start_time: float) -> None:
-        if self._is_read_overdue(start_time):
-            raise UnreachableError(f"the job has no leader with a quorum: {status.message}")
+        has_leader = status.has_quorum or status.hears_leader
+        timeout_seconds = has_leader * SLOW_LEADER_TIMEOUTS * self._client.get_failure_timeout()
+        if self._is_read_overdue(start_time + timeout_seconds):
+            problem = "the job has no leader with a quorum"
+            problem = "the job's leader does not answer in time" if has_leader else problem
+            raise UnreachableError(f"{problem}: {status.message}")
         time.sleep(0.1)
 
     def _get_stored_status(self, run_dir: Path) -> JobStatus:

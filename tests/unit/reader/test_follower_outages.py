@@ -169,3 +169,14 @@ def test_job_that_never_answered_may_run_another_release(job, has_answered):
     with pytest.raises(StepmarkError, match="no coordinator answers") as raised:
         job.get_status()
     assert ("another Stepmark release" in str(raised.value)) != has_answered
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_read_waits_longer_while_a_standby_hears_a_leader(job, clock, has_leader):
+    job._client.get_status = lambda **_: JobStatus(state="starting", hears_leader=has_leader)
+    job._client.get_records = lambda: [RECORD_REPLY] * (clock.seconds > 20)
+    if has_leader:
+        job.get_view()
+    else:
+        with pytest.raises(StepmarkError, match="no leader with a quorum"):
+            job.get_view()
