@@ -901,7 +901,7 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 |---|---|
 | `test_signalled_launcher_hears_the_leader_through_its_relay` | It required direct polls beside the relay's status. `test_signalled_launcher_polls_the_coordinators_only_without_a_relayed_status` forbids them, and keeps its assertions. |
 | The simulator's `SignalledCommand` | Like the launcher, it sends no direct request while the relay has a status. |
-| `test_lease_renewal.py`, `test_polled_status.py` | Their stubs are a connection object and a real status. No assertion has changed. |
+| `test_lease_renewal.py`, `test_polled_status.py`, `test_repeated_commands.py` | Their stubs follow the new interfaces. No assertion has changed. |
 | `test_every_port_refuses_unauthenticated_and_malformed_frames` | It damaged a frame by setting its last byte to 0, which that byte now is. It flips a bit instead. |
 
 ## The launcher's watchdog

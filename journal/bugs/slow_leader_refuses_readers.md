@@ -19,6 +19,15 @@ standby's also whether it hears a leader. While one does, or while nobody has an
 messages may take one failure timeout. The handshakes of relays and coordinators have that timeout for each message too. A reader renews its leases
 without waiting for the previous reply.
 
+A first version failed with a timeout of 30 s and a delay of 15 s. TCP then delivers the reports in bursts, between which the leader claimed no
+quorum, and one request outlasted the reader's 10 s. Now a probe needs only reports within the failure timeout, and a read repeats its request for six
+more timeouts while the job has a leader.
+
+**Measured.** With half of the default timeout as the delay of all of the leader's packets, nine readers, `stop`, a join, a notice and SIGTERM to all
+machines worked. Readers took 16 to 58 s. With a timeout of 12 s they took 41 to 74 s, and with 30 s about 5 minutes, while the delay also aborted
+checkpoints. After the loss or pause of all three coordinators' machines with a timeout of 30 s, a successor led after 21 and 34 s. An earlier report
+of 268 s did not repeat.
+
 **Rejected.** A wait of one failure timeout for every silent coordinator: with a long timeout, one host that is switched off would delay each `status`
 without a leader.
 
@@ -26,7 +35,7 @@ without a leader.
 `--longer`.
 
 **Cost.** If no coordinator answers or refuses, a command fails after 5 s instead of 3, or after up to two failure timeouts if the job has answered it
-before. A command makes about eight round trips, so it is slow while the leader is.
+before. A leader whose majority has just fallen silent answers only after up to one failure timeout. A command makes about eight round trips, so it is slow while the leader is.
 
 **Left.** A command that reaches only the leader cannot know a longer failure timeout before the first reply, and waits 5 s for each message. The
 launcher's `Succession` and the commands' `ControlClient` still search separately. They share the resolver, the connections' code and the timeout.

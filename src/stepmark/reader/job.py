@@ -418,7 +418,8 @@ class Job:
         return CommittedView(record, self._remote_source, reply.timeline)
 
     def _wait_for_leader(self, status: JobStatus, start_time: float) -> None:
-        has_leader = status.has_quorum or status.hears_leader
+        is_running = status.is_leader and status.state == "running"  # It has lost no majority.
+        has_leader = status.has_quorum or status.hears_leader or is_running
         timeout_seconds = has_leader * SLOW_LEADER_TIMEOUTS * self._client.get_failure_timeout()
         if self._is_read_overdue(start_time + timeout_seconds):
             problem = "the job has no leader with a quorum"

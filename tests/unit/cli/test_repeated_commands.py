@@ -23,7 +23,7 @@ def request_stop(*replies):
             raise reply
         return JobStatus(state=reply)
 
-    job = SimpleNamespace(get_status=get_status)
+    job = SimpleNamespace(get_status=get_status, get_failover_seconds=lambda seconds: seconds)
     return operate._repeat_until(job, Command("stop"), 60, lambda s: s.state == "stopped")
 
 

@@ -171,9 +171,17 @@ def test_job_that_never_answered_may_run_another_release(job, has_answered):
     assert ("another Stepmark release" in str(raised.value)) != has_answered
 
 
-@pytest.mark.parametrize("has_leader", [True, False])
-def test_read_waits_longer_while_a_standby_hears_a_leader(job, clock, has_leader):
-    job._client.get_status = lambda **_: JobStatus(state="starting", hears_leader=has_leader)
+@pytest.mark.parametrize(
+    ("status", "has_leader"),
+    [
+        (JobStatus(state="starting", hears_leader=True), True),
+        (JobStatus(state="running", is_leader=True), True),
+        (JobStatus(state="waiting", is_leader=True), False),
+        (JobStatus(state="starting"), False),
+    ],
+)
+def test_read_waits_longer_while_the_job_has_a_leader(job, clock, status, has_leader):
+    job._client.get_status = lambda **_: status
     job._client.get_records = lambda: [RECORD_REPLY] * (clock.seconds > 20)
     if has_leader:
         job.get_view()
