@@ -8,7 +8,7 @@ import pytest
 from stepmark.errors import MismatchError
 from stepmark.state.codec.function_keys import compute_function_key
 from stepmark.state.variables.exemptions import AttributeHolder
-from tests.unit.state.helpers import LocalWorker, check_job
+from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 torch = pytest.importorskip("torch")
 nn = torch.nn
@@ -303,3 +303,27 @@ def test_unsaved_attribute_of_a_framework_object_is_announced_and_spares_the_oth
 
     check_job(run_job)
     assert "cannot hold state/trainer<attributes>/values" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("adds_token", [False, True])
+def test_module_may_hold_a_pretrained_model_and_its_tokenizer(adds_token):
+    transformers, tokenizers = map(pytest.importorskip, ["transformers", "tokenizers"])
+    config = {"vocab_size": 3, "n_embd": 4, "n_layer": 1, "n_head": 1}
+
+    def run_job(worker):
+        backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0, "a": 1}, "pad"))
+        model = nn.Sequential(transformers.GPT2Model(transformers.GPT2Config(**config)))
+        model.tokenizer = transformers.PreTrainedTokenizerFast(
+            tokenizer_object=backend, pad_token="pad"
+        )
+        del backend
+        for step in worker.steps({"model": model, "ids": (ids := [])}):
+            ids.append(model.tokenizer("a", padding="max_length", max_length=2 + step).input_ids)
+            if adds_token:
+                model.tokenizer.add_tokens(["b"])
+        return ids
+
+    if adds_token:
+        assert "state/model<attributes>/tokenizer/_tokenizer" in list_lost_names(run_job)
+    else:
+        check_job(run_job, step_count=2)

@@ -32,6 +32,11 @@ def is_tokenizer_backend(value: object) -> bool:
     return is_library_instance(value, "tokenizers", "Tokenizer")
 
 
+def read_tokenizer_backend(backend: Any) -> str:
+    """Return its definition, without the truncation and padding."""
+    return str(backend.to_str()).partition('"added_tokens"')[2]
+
+
 def find_content_reader(
     cls: type, is_job_module: Callable[[str], bool]
 ) -> Callable[[Any], object] | None:

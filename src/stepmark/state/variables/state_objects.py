@@ -14,6 +14,7 @@ from stepmark.state.snapshot.format import Composite, list_reachable
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins, requires_target
 from stepmark.state.torch.callables import list_hooks
+from stepmark.state.variables.library_values import is_tokenizer_backend, read_tokenizer_backend
 
 _CONSTANT_KINDS = ("enum", "global")
 
@@ -84,7 +85,8 @@ class StateObjects:
         """Yield the origin and the value of each hook, function or other object that only stays."""
         for (index,) in self._graph.opaque_references.values():
             if (origin := self._origins.find_path(value := self._graph.objects[index])) is not None:
-                yield origin, value
+                is_wrapped = is_tokenizer_backend(value) and self._is_wrapped_backend(value)
+                yield origin, read_tokenizer_backend(value) if is_wrapped else value
         for node, value in zip(self._graph.nodes, self._graph.objects, strict=True):
             if node.kind == "defaultdict" and requires_target(node):
                 yield f"{self._origins.find_path(value)}<factory>", value.default_factory
@@ -93,6 +95,15 @@ class StateObjects:
                 module_name = str(getattr(getattr(hook, "func", hook), "__module__", ""))
                 if not module_name.startswith(("torch.", "stepmark.")):
                     yield f"{origin}<hook {index}>", hook
+
+    def _is_wrapped_backend(self, backend: object) -> bool:
+        """A module with a model of `transformers` saves that library's objects by their fields."""
+        return any(
+            is_library_instance(value, "transformers", "PreTrainedTokenizerBase")
+            and vars(value).get("_tokenizer") is backend
+            for node, value in zip(self._graph.nodes, self._graph.objects, strict=True)
+            if node.kind == "instance"
+        )
 
     def identify_owner(self, value: object) -> str | None:
         """Return the origin of the state itself, or of an object with `state_dict`."""

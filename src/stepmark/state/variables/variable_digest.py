@@ -24,6 +24,7 @@ from stepmark.state.variables.library_values import (
     find_content_reader,
     find_position_reader,
     is_tokenizer_backend,
+    read_tokenizer_backend,
 )
 from stepmark.state.variables.scipy_caches import list_scipy_cache_names, read_lazy_properties
 
@@ -178,7 +179,7 @@ def _split_without_caches(
             hooks = {key: hook for key, hook in hooks.items() if not is_on_demand_hook(hook)}
             fields["_forward_hooks"] = type(part["_forward_hooks"])(hooks)
         if is_tokenizer_backend(fields.get("_tokenizer")):
-            fields["_tokenizer"] = part["_tokenizer"].to_str().partition('"added_tokens"')[2]
+            fields["_tokenizer"] = read_tokenizer_backend(part["_tokenizer"])
         return fields or None
 
     token, parts = split(value)
