@@ -159,9 +159,9 @@ def test_repair_task_learns_the_address_of_a_holder_that_returns():
     cluster = start_cluster(storage_nodes=5, upload_seconds=0.3)
     host = cluster.list_hosts("storage")[0]
     cluster.cut_power(host)
-    tasks = cluster.find_leader().machine.leader.rewrites.tasks
-    cluster.run_until(lambda: tasks)
-    task = next(iter(tasks.values()))
+    rewrites = cluster.find_leader().machine.leader.rewrites
+    cluster.run_until(lambda: rewrites.tasks)
+    task = next(iter(rewrites.tasks.values()))
     assert not all(holder.address for holder in task.rewrite.holders)
     cluster.start(host)
     cluster.run_for(0.1)
