@@ -79,7 +79,12 @@ def lose_variable(run, rng):
     with run.restart_launchers(deployment.machines):
         path.touch()
         force_recovery(run)
-        commit_checkpoint(run)
+        # A scheduled commit may precede the request, and the first one ends the job.
+        run.wait_until(
+            lambda: FAULTS["checkpoint"](run, None) or run.clients.last_status.state == "failed",
+            "a checkpoint without the variable",
+            0.2,
+        )
         events = parse_events((run.directory / "workers.jsonl").read_text())
         generation = max(event["generation"] for event in events)
         kill_workers(run)
