@@ -702,3 +702,23 @@ the weight of one of about 50 sessions, and one launch took 67 s to start. The s
 
 Not covered: a real memory limit, a name server, more than 20 machines (so no relay omits a sample), the disks of a copy that has run further,
 syncs under a real power loss, and parts above 32 MB in the histories. The final source had no history with `slow_import`.
+
+## Power losses, hung disks and slow machines
+
+The history tester, a model, ran unchanged `node` commands with their own network and pid namespaces and loop-mounted ext4 disks. A power loss shut the
+file system down without a log flush, which drops unsynced writes. A hung disk was a frozen file system, so its reads still worked. The cores were shared.
+
+| Runs | Faults | Result |
+|---|---|---|
+| 13 histories on 6 to 8 machines (seeds 1, 10 to 17, 30 to 32 and 40), with 77 episodes and 423 restores | Power losses of some or all machines; hung, full, failing and wiped disks; partitions, slow links, pauses, kills and expiring notices | No violation. Single fragments were repaired in all, and three had gated commits. |
+| 5 histories on 7 or 8 machines (seeds 1, 2, 5, 6 and 8), with 42 losses | Each destroyed as many failure domains as `redundancy` allowed at that moment | Nothing was lost. A sixth run ended with an error of the harness. |
+| 2 outages of 330 s | All links down, and all disks hung | Both jobs continued by themselves. |
+| One rank of 1.05 GB | A slow and a hung holder in an awaited upload, a lost machine, a power loss | Every restore had the right bits. |
+| `stepmark run` with an archive | 5 power losses, and one after each of the end, `export`, `archive`, `pin` and `rollback` | Nothing was lost. The destination's deleted claim file can return. |
+| The audit: 910,000 to 910,003, and nine seeds from 920,011 to 920,123 with two faults of `overlap_faults.py` each | | 910,000 failed once, because a scheduled commit ended the job before `lose_variable` had requested one. That fault now accepts it. |
+
+Reading `drop_slow_stream` led to three bugs, each with one slow machine. In a notice of 30 s, a slow target or source of a copied fragment lost a pinned checkpoint,
+which 0.5.0 did not. So did a slow spare that had the rewrite, also in 0.5.0. A restore of plain copies never left a slow holder. All four scripts pass since `f8e887cc`.
+
+Not run: disks whose reads hang, states above 2 GiB, several slow machines in one notice, and a notice in which every link is slower than 2 MB/s.
+There, the new rule for slow tasks restarts transfers that no other agent does faster.
