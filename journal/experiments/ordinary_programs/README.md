@@ -37,18 +37,18 @@ Each row is the program's latest run.
 | `phase_programs:label_and_retrain` | 1 | finishes | exact after 6 faults | | cd517dea |
 | `phase_programs:accelerate_stages` | 2 | finishes | exact after 5 faults | | bc3e87d5 |
 | `phase_programs:grow_network` | 1 | finishes | exact after 5 faults | | a79f09a7 |
-| `trainer_programs:classify_text` | 2 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:finetune_lora` | 1 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:summarize_text` | 1 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:mask_tokens` | 1 | finishes | exact after 6 faults | | bc3e87d5 |
-| `trainer_programs:average_and_score` | 2 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:distill_model` | 1 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:sample_during_training` | 1 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:unfreeze_backbone` | 1 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:classify_images` | 1 | finishes | exact after 6 faults | | bc3e87d5 |
-| `trainer_programs:compile_language_model` | 1 | finishes | exact after 6 faults | | bc3e87d5 |
-| `trainer_programs:allocate_ranks` | 1 | finishes | exact after 6 faults | equal | bc3e87d5 |
-| `trainer_programs:optimize_policy` | 1 | finishes | exact after 6 faults | equal | bc3e87d5 |
+| `trainer_programs:classify_text` | 2 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:finetune_lora` | 1 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:summarize_text` | 1 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:mask_tokens` | 1 | finishes | exact after 6 faults | | cd517dea |
+| `trainer_programs:average_and_score` | 2 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:distill_model` | 1 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:sample_during_training` | 1 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:unfreeze_backbone` | 1 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:classify_images` | 1 | finishes | exact after 6 faults | | cd517dea |
+| `trainer_programs:compile_language_model` | 1 | finishes | exact after 6 faults | | cd517dea |
+| `trainer_programs:allocate_ranks` | 1 | finishes | exact after 6 faults | equal | cd517dea |
+| `trainer_programs:optimize_policy` | 1 | finishes | exact after 6 faults | equal | cd517dea |
 | `trainer_programs:merge_adapters` | 1 | finishes | exact after 6 faults | equal | 444234b4 |
 | `lightning_programs:collect_metrics` | 2 | finishes | exact after 6 faults | equal | cd517dea |
 | `lightning_programs:average_with_datamodule` | 1 | finishes | exact after 6 faults | | cd517dea |
