@@ -20,7 +20,7 @@ messages may take one failure timeout. The handshakes of relays and coordinators
 without waiting for the previous reply.
 
 A first version failed with a timeout of 30 s and a delay of 15 s. TCP then delivers the reports in bursts, between which the leader claimed no
-quorum, and one request outlasted the reader's 10 s. Now a probe needs only reports within the failure timeout, and a read repeats its request for six
+quorum, and one request outlasted the reader's 10 s. Now a probe and a standby's hint need only reports within the failure timeout, and a read repeats its request for six
 more timeouts while the job has a leader.
 
 **Measured.** With half of the default timeout as the delay of all of the leader's packets, nine readers, `stop`, a join, a notice and SIGTERM to all

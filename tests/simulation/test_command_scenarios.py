@@ -137,3 +137,17 @@ def test_request_that_the_leader_has_long_kept_survives_a_failover(action):
     cluster.crash_node(cluster.find_leader())
     heal_network(cluster)
     cluster.run_until(lambda: has_applied_request(cluster))
+
+
+def test_commands_wait_for_a_leader_between_two_bursts_of_reports():
+    cluster = start_cluster()
+    leader = cluster.find_leader()
+    standby = next(node for node in cluster.list_nodes("coordinator") if node is not leader)
+    cluster.partition_network([leader.host])
+    cluster.run_for(0.6 * FAILURE_TIMEOUT)
+    assert not standby.machine.hears_leader(standby.read_clock())
+    report = leader.machine.create_report()
+    assert not report.has_quorum
+    assert leader.machine.start_probe(leader.read_clock())
+    standby.machine.handle_message(standby.read_clock(), report)
+    assert standby.machine.hears_leader(standby.read_clock())

@@ -250,6 +250,7 @@ class CoordinatorMachine:
             job_join_digest=digest_join_list(join_addresses) if join_addresses else 0,
             is_stable=has_quorum and self.may_be_stable(),
             generation=self.proposer.generation if has_quorum else 0,
+            may_confirm_probe=has_quorum or self.may_confirm_probe(self._clock or 0.0),
         )
 
     def list_report_addresses(self) -> tuple[Address, ...]:
@@ -315,7 +316,7 @@ class CoordinatorMachine:
         """Whether another coordinator of this job has recently reported a quorum."""
         registry = self.registry
         return any(
-            report.has_quorum
+            report.may_confirm_probe
             and report.job_id == registry.job_id
             and registry.get_silence_seconds(now, key) < self.context.config.failure_timeout / 2
             for key, report in registry.coordinators.items()

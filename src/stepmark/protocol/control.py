@@ -38,6 +38,8 @@ class CoordinatorReport(Struct, frozen=True, tag=True):
     """It leads a running launch that has its agents, so the standbys need no reports."""
     generation: int = 0
     """The one that it leads with a quorum."""
+    may_confirm_probe: bool = False
+    """A quorum has reported within the failure timeout, so commands should wait for its reply."""
 
     @property
     def is_listed(self) -> bool:
