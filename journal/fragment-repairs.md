@@ -34,6 +34,8 @@ sends 240 GB from 480 machines, may be gated, and shortens the next rollback. Af
 The newest state must be redundant within 20 s and two uploads, so its repair is never deferred, and the output's is never paced. A loss of 5% usually leaves some object at risk. Its checkpoint is then
 paced and not gated, and costs the steps about 7.6 s. The older checkpoint's objects in that holder group move at full speed. Below 32 machines every loss is a risk, so only the bytes of each repair fall.
 
+A single stream also has no other to be compared with, so [one slow machine lost a notice](bugs/slow_machine_loses_notice.md). The deferral and the retries now have [a time limit](bugs/deferred_repair_waits_without_limit.md) and [a count](bugs/lost_replacements_repeat.md).
+
 ## Options
 
 | Option | Result |
