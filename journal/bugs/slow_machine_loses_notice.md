@@ -16,9 +16,11 @@
 
 - A target gives way once it has blocked the write for 1 s and three times as long as the read took, if another target is left.
 - A copy that has taken 1 s reads one chunk from a holder that stays. It becomes a rebuild if that would end sooner, and that rebuild asks the slow holder last. Without that, and with reads of 1 MiB instead of 128 KiB, the drain took 25 s.
-- During a notice, a task of an object without redundancy goes to a free agent after 5 s, if it has a tenth of the fastest task's rate, or under 2 MB/s. That happens once for each object.
+- During a notice, a task of an object without redundancy goes to a free agent after 5 s, if it has a tenth of the fastest task's rate, or has under 2 MB/s and would read for over 20 s. That happens once for each object.
 
 **Rejected.** Whole rewrites of endangered objects, as in 0.5.0, move 36 times the bytes of a copy in 32+8. A duplicate task would share the signalled machines' links with the first.
+
+Without the 20 s, a **simulated** fleet whose links all had 1.5 MB/s drained 5 s later.
 
 **Cost.** A wrong guess repeats those seconds of work. An agent that lost a task gets none for 120 failure timeouts, unless all have failed. The thresholds were not tried on a large fleet.
 

@@ -6,6 +6,7 @@ import pytest
 
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.protocol.control import Command
+from tests.simulation import links
 from tests.simulation.notice_checker import count_spare_fragments, list_resume_objects
 from tests.simulation.notice_faults import create_notice
 from tests.simulation.packing_model import PackingModel
@@ -226,3 +227,18 @@ def test_endangered_object_leaves_a_slow_agent_within_the_notice(monkeypatch):
     cluster.wait_for_commands()
     assert slow_agents and all(event["message"] for event in cluster.list_events("reclaimed"))
     assert count_spare_fragments(cluster.checker.newest.iterate_objects(), []) >= 0
+
+
+def test_short_repair_keeps_its_agent_if_all_links_are_slow(monkeypatch):
+    monkeypatch.setattr(links, "PART_BYTES", 5_000_000)
+    monkeypatch.setattr(links, "OUTPUT_SCALE", 1)
+    settings = create_settings(8, 1, 0.5, config_type=LargeJobConfig)
+    cluster = ReclaimCluster(replace(settings, link_bytes_per_second=1.5e6))
+    cluster.run_until(lambda: cluster.list_events("running"))
+    cluster.commit_checkpoint()
+    cluster.run_for(3.0)
+    busy = [find_agent(cluster, 0).host, cluster.find_leader().host]
+    for host in [host for host in cluster.hosts if host not in busy][-3:]:
+        cluster.signal_host(host, 30.0)
+    cluster.wait_for_commands()
+    assert cluster.list_events("rewrite") and not cluster.list_events("rewrite_failed")

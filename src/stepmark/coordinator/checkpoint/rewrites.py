@@ -45,8 +45,8 @@ LOST_REPLACEMENT_LIMIT = 2
 """After this many replacements without a commit, an object is stored again as a whole."""
 SLOW_TASK_SECONDS, SLOW_TASK_FACTOR = 5.0, 10
 """During a notice, an older task that is so many times slower than the fastest goes elsewhere."""
-MIN_EXPECTED_BYTES_PER_SECOND = 20e6
-"""It stands for the fastest task until one has exceeded it."""
+SLOW_BYTES_PER_SECOND, SLOW_READ_SECONDS = 2e6, 20.0
+"""Without a faster one, so does a task below this rate whose read alone would take this long."""
 MIN_BACKLOG_COUNT = 16
 """With more waiting repairs, an agent does not wait for the commit of a small object."""
 MAX_DETACHED_COUNT, MAX_DETACHED_BYTES = 256, 4 << 20
@@ -146,7 +146,7 @@ class Rewrites:
         self._lost_replacement_counts: Counter[ObjectKey] = Counter()
         """Such a task may have crashed its agent, or left fragments that only a new key deletes."""
         self._committed_step, self._commit_time = -1, 0.0
-        self._best_bytes_per_second = MIN_EXPECTED_BYTES_PER_SECOND
+        self._best_bytes_per_second = 0.0
         self._moved_keys: set[ObjectKey] = set()
         """Each object leaves a slow agent only once, because the cause may be elsewhere."""
         self._agent_failure_times: dict[int, float] = {}
@@ -253,7 +253,7 @@ class Rewrites:
         if storage.signalled_nodes:
             self._cancel_slow_tasks(now, limits)
         else:
-            self._moved_keys, self._best_bytes_per_second = set(), MIN_EXPECTED_BYTES_PER_SECOND
+            self._moved_keys, self._best_bytes_per_second = set(), 0.0
         self.is_moving_data = bool(self._proposed_keys) or any(
             self._is_task_moving(now, process_id, task) for process_id, task in self._tasks.items()
         )
@@ -484,7 +484,9 @@ class Rewrites:
                 continue
             is_urgent = repair.redundancy <= 0 and repair.priority <= limits.start_priority
             moved_bytes = report.rewrite_progress if task.has_advanced else 0
-            is_slow = SLOW_TASK_FACTOR * moved_bytes < self._best_bytes_per_second * seconds
+            min_rate = min(SLOW_BYTES_PER_SECOND, task.estimate_read_bytes() / SLOW_READ_SECONDS)
+            min_rate = max(min_rate, self._best_bytes_per_second / SLOW_TASK_FACTOR)
+            is_slow = moved_bytes < min_rate * seconds
             if not (is_urgent and is_slow) or task.source_key in self._moved_keys:
                 continue
             if free_count is None:
