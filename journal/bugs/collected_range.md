@@ -30,3 +30,8 @@ variable shows it. A new job is refused at its first step if the bytecode uses t
 
 **Tests.** `test_comprehension_whose_result_is_used_is_recognized`, whose cases also ran on Python 3.12, 3.13 and 3.14, and
 `test_comprehension_that_keeps_its_results_must_be_listed`, which applies the remedy.
+
+**`reduce`, and inner loops.** The state tester, a model, got 30 instead of 45 with exit 0 from a resumed `functools.reduce(step, steps, 0)`, also on 0.5.0.
+The trace of the first step now notices that the call which requested the batch calls the job's code. That is refused like a comprehension, unless a wrapper
+such as `map` explains it. From Python 3.12 on, the batches were also missed in a comprehension's second `for` clause, so each enclosing loop is now examined.
+The tests are `test_reduction_of_the_steps_must_be_listed` and two more cases of the test above, which ran on 3.14.

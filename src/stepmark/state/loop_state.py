@@ -293,15 +293,21 @@ class LoopState:
         """Call it after the last snapshot. Later code must not read a missing gradient as None."""
         guard, self._gradient_guard = self._gradient_guard, None
         if guard:
-            guard.begin_step()
+            guard.end_loop()
+
+    @property
+    def is_wrapped(self) -> bool:
+        """Whether an iterator such as `map` wraps the batches."""
+        return bool(self._check.wrapper_names)
 
     def check_comprehension(self) -> None:
-        """Call it if a comprehension keeps a result of each step."""
+        """Call it if a comprehension or `reduce` keeps a result of each step."""
         if self._job.rules_version >= 6 and not self.declarations.covers_name(COMPREHENSION_NAME):
             raise UsageError(
-                "a comprehension collects a result of each step, and would lack the earlier ones "
-                "after a resume. Iterate in a `for` statement and append to a list in `state`. If "
-                "it applies each batch and no result depends on its items, list it: "
+                "a comprehension, or a function such as reduce, collects a result of each step, "
+                "and would lack the earlier ones after a resume. Iterate in a `for` statement and "
+                "keep the results in `state`. If it applies each batch and no result depends on "
+                "what it collects, list it: "
                 + format_declaration([COMPREHENSION_NAME], self.declarations.names)
             )
 

@@ -69,9 +69,16 @@ def _find_files(
                 yield path
 
 
-@functools.cache
 def find_version(package: str, is_job_code: Callable[[str, str], bool]) -> str | None:
     """Return None unless it is an installed library. Several may share a namespace package."""
+    return _search_version(package, is_job_code, tuple(sys.path))
+
+
+@functools.cache
+def _search_version(
+    package: str, is_job_code: Callable[[str, str], bool], _search_path: tuple[str, ...]
+) -> str | None:
+    """`_search_path` is a key of the cache, because the job may extend it after a prediction."""
     specification = getattr(sys.modules.get(package), "__dict__", {}).get("__spec__")
     specification = specification or PathFinder.find_spec(package)
     if specification is None or is_job_code(package, specification.origin or ""):

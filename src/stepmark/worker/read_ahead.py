@@ -39,9 +39,12 @@ class ConsumerTrace:
         self._is_tracing = is_possible and not any(map(_is_in_for_statement, self._frames[:1]))
         self._is_collecting = any(map(_is_collecting_comprehension, self._frames[:1]))
         self.is_result_kept = any(map(_is_in_kept_comprehension, self._frames[:1]))
+        self.is_callback = False
+        """Whether the call that has requested the batch calls the job's code, as `reduce` does."""
         if not self._is_tracing:
             self._frames.clear()
             return
+        self._requests = [(id(frame), frame.f_lasti) for frame in self._frames[:1]]
         for frame in self._frames:
             frame.f_trace = self._handle_event
         sys.settrace(self._handle_event)
@@ -63,6 +66,8 @@ class ConsumerTrace:
 
     def _handle_event(self, frame: FrameType, event: str, argument: Any) -> None:
         if _can_apply_batch(frame):
+            if event == "call" and (caller := frame.f_back):
+                self.is_callback = (id(caller), caller.f_lasti) in self._requests
             self._remove_trace_functions()
 
 
@@ -91,10 +96,16 @@ def _is_in_kept_comprehension(frame: FrameType) -> bool:
         later = (i for i in dis.get_instructions(caller.f_code) if i.offset > caller.f_lasti)
         return next(later).opname != "POP_TOP"
     instructions = [i for i in dis.get_instructions(frame.f_code) if i.opname not in _SKIPPED_NAMES]
-    *earlier, loop = [each for each in instructions if each.offset <= frame.f_lasti]
-    names = [each.opname for each in earlier[-2:]]
-    if loop.opname != "FOR_ITER" or names not in ([name, "SWAP"] for name in _BUILD_NAMES):
-        return False
+    return any(
+        _is_result_used(instructions, loop)
+        for build, swap, loop in zip(instructions, instructions[1:], instructions[2:], strict=False)
+        if build.opname in _BUILD_NAMES and (swap.opname, loop.opname) == ("SWAP", "FOR_ITER")
+        if loop.offset <= frame.f_lasti < loop.argval
+    )
+
+
+def _is_result_used(instructions: list[dis.Instruction], loop: dis.Instruction) -> bool:
+    """`loop` is the first FOR_ITER of an inlined comprehension."""
     depth = 0  # Of the result on the stack. Instructions restore the loop's variables below it.
     later = (each for each in instructions if each.offset > loop.argval)
     for each in itertools.islice(later, sys.version_info >= (3, 13), None):  # It pops the iterator.

@@ -167,3 +167,17 @@ def test_extension_of_a_final_checkpoint_repeats_the_trial_restore(cluster, writ
     assert cluster.read_events("trial")
     cluster.run(target, 1000, allow_change="args", exit_code=1, **options)
     assert "replay check failed" in cluster.read_log()
+
+
+REDUCE_JOB = """
+import functools
+
+def train(worker):
+    steps = worker.steps({}, range(3))
+    print(functools.reduce(lambda total, step: total + step, steps, 0))
+"""
+
+
+def test_reduction_of_the_steps_must_be_listed(cluster, write_job):
+    cluster.run(write_job(REDUCE_JOB), exit_code=1, **OPTIONS)
+    assert 'process_local=["<comprehension>"]' in cluster.read_log()

@@ -10,7 +10,7 @@ import pytest
 
 from stepmark.state.variables import clock_readings
 from stepmark.state.variables.clock_readings import ClockHistory, is_clock_reading
-from tests.unit.state.helpers import LocalWorker, list_lost_names
+from tests.unit.state.helpers import LocalWorker, create_loop_state, list_lost_names
 
 
 @pytest.fixture
@@ -83,3 +83,21 @@ def test_real_readings_need_no_declaration():
         return wall_time, counter, date
 
     LocalWorker(4, [2]).run_job(train)
+
+
+def test_reading_may_be_advanced_by_a_duration_in_each_phase(clocks):
+    def train(worker):
+        start_time, previous_state = clocks.monotonic(), None
+        for _ in range(2):
+            loop_state = create_loop_state({}, process_local=["previous_state", "clocks"])
+            if previous_state:
+                loop_state.digest_variables_since(previous_state)
+            loop_state.start_loop()
+            clocks.uptime += 1
+            start_time += 1 / 3
+            loop_state.capture_final_state(None, 1)
+            assert "start_time" not in loop_state.changed_names
+            previous_state = loop_state
+
+    clocks.uptime = 100.123456789
+    LocalWorker(0).run_job(train)

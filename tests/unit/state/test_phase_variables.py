@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from stepmark.state.variables import phase_variables
+from stepmark.state.variables.control_flow import find_constant_locals
 from tests.unit.state.helpers import LocalWorker, create_loop_state
 
 
@@ -165,3 +166,31 @@ def test_listed_arrays_may_stay_or_be_freed_between_phases():
         return begin_next_phase(worker)
 
     assert list_differing_names(train) == set()
+
+
+def test_listed_local_that_cannot_be_rebound_is_not_read():
+    def train(worker):
+        settings = [Setting(0)]
+        for _ in run_phase(worker, {}, process_local=["settings"]):
+            pass
+        settings.append(Setting(worker.generation))
+        return begin_next_phase(worker)
+
+    assert list_differing_names(train) == set()
+
+
+def test_constant_locals_exclude_those_that_later_or_nested_code_binds():
+    def run_job():
+        constant, cell, rebound, deleted, assigned_cell = range(5)
+
+        def assign_cell():
+            nonlocal assigned_cell
+            assigned_cell = cell
+
+        for _ in range(2):
+            names = find_constant_locals(sys._getframe().f_code, sys._getframe().f_lasti)
+        rebound = constant  # noqa: F841
+        del deleted
+        return names
+
+    assert run_job() == {"constant", "cell", "assign_cell"}

@@ -228,6 +228,16 @@ def test_version_of_any_library_that_the_job_imports_is_compared(tmp_path, state
     assert project.run() == UNCHANGED
 
 
+def test_library_on_a_path_that_a_late_import_adds_is_compared(tmp_path):
+    project = Project(tmp_path, "restore()\nimport helper")
+    project.write("job/helper.py", "import sys\nsys.path.insert(0, 'vendor')\nimport cleaning")
+    install_library(project, "1.0", "cleaning")
+    vendor = (project.directory / "path").rename(project.directory / "vendor")
+    assert project.run() == project.run() == UNCHANGED
+    (vendor / "cleaning-1.0.dist-info").rename(vendor / "cleaning-1.1.dist-info")
+    assert "cleaning is 1.1, expected 1.0" in project.run()
+
+
 def upgrade_dependency_after_a_run(tmp_path, body):
     project = Project(tmp_path, body)
     install_library(project, "1.0", "cleaning")

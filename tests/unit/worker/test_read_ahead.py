@@ -25,8 +25,12 @@ def iterate_steps(results):
 
 
 def is_refused(consume):
+    return run_consumer(consume, STEPS_SOURCE)
+
+
+def run_consumer(consume, source):
     namespace, results = {"__name__": "stepmark.worker.step_loop", **vars(read_ahead)}, []
-    exec(STEPS_SOURCE, namespace)
+    exec(source, namespace)
     trace_function = sys.gettrace()
     sys.settrace(None)
     try:
@@ -129,6 +133,8 @@ def is_result_kept(statement):
         "{str(step) for step in steps if step < 5}",
         "{index: str(step) for index, step in enumerate(steps)}",
         "[digit for step in steps for digit in str(step)]",
+        "[str(step) for _ in range(1) for step in steps]",
+        "[str(next(steps)) for _ in range(1)]",
     ],
 )
 def test_comprehension_whose_result_is_used_is_recognized(expression):
@@ -136,3 +142,18 @@ def test_comprehension_whose_result_is_used_is_recognized(expression):
         assert is_result_kept(form.format(expression)), form
     assert not is_result_kept(expression)
     assert not is_result_kept("for step in steps: results = [str(step) for _ in range(2)]")
+
+
+@pytest.mark.parametrize(
+    ("consume", "expected"),
+    [
+        (lambda steps: functools.reduce(lambda total, step: total + step, steps, 0), True),
+        (lambda steps: max(steps, key=lambda step: -step), True),
+        (lambda steps: (format_duration(next(steps)), next(steps)), False),
+        (request_explicitly, False),
+        (iterate_idly, False),
+    ],
+)
+def test_function_that_requests_batches_and_calls_the_job_is_recognized(consume, expected):
+    source = STEPS_SOURCE.replace("trace.stop_tracing()", "(trace.stop_tracing(), trace)[1]")
+    assert run_consumer(consume, source).is_callback is expected

@@ -64,7 +64,8 @@ class _MissingGradient:
         return torch.zeros_like(self.tensor) if self.initial is None else self.initial.zero_()
 
     def is_missing(self) -> bool:
-        return type(_get_local_tensor(self.tensor.grad)) is _Placeholder
+        gradient = _get_local_tensor(self.tensor.grad)
+        return type(gradient) is _Placeholder and gradient.missing is self
 
     def clear_gradient(self) -> None:
         if self.replacement is None:
@@ -90,7 +91,7 @@ class GradientGuard:
         ]
         self._initial_gradients = {id(t): t.grad for t in _select_leaves(objects.values())}
         self._optimizers = [o for o in objects.values() if issubclass(type(o), Optimizer)]
-        self._is_in_step = False
+        self._is_in_step = self.is_after_loop = False
         self.refused_key: str | None = None
         self.accumulated_ids: set[int] = set()
 
@@ -139,6 +140,11 @@ class GradientGuard:
                 gradient = type(tensor)(gradient, tensor._spec, requires_grad=False)
             tensor.grad = gradient
 
+    def end_loop(self) -> None:
+        """The placeholders stay, and now follow a conversion such as `module.half()`."""
+        self.is_after_loop = True
+        self.begin_step()
+
     def end_step(self) -> None:
         """Remove the placeholders, which no snapshot can hold."""
         if not self._is_in_step:
@@ -171,10 +177,12 @@ class _Placeholder(torch.Tensor):
     guard: GradientGuard
     __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
 
-    def __new__(cls, missing: _MissingGradient, guard: GradientGuard) -> "_Placeholder":
+    def __new__(
+        cls, missing: _MissingGradient, guard: GradientGuard, dtype: torch.dtype | None = None
+    ) -> "_Placeholder":
         tensor = _get_local_tensor(missing.tensor)
         placeholder = torch.Tensor._make_wrapper_subclass(
-            cls, tensor.shape, tensor.stride(), dtype=tensor.dtype, device=tensor.device
+            cls, tensor.shape, tensor.stride(), dtype=dtype or tensor.dtype, device=tensor.device
         )
         placeholder.missing, placeholder.guard = missing, guard
         return placeholder
@@ -186,7 +194,7 @@ class _Placeholder(torch.Tensor):
         values = torch.utils._pytree.tree_leaves([arguments, keywords])
         first = next(value for value in values if type(value) is cls)
         if function is _aten.detach.default:  # It also implements `.data`.
-            return cls(first.missing, first.guard)
+            return cls(first.missing, first.guard, first.dtype)
         if function is _aten.is_same_size.default:
             return arguments[0].shape == arguments[1].shape
         placeholders = [value for value in values if type(value) is cls]
@@ -200,6 +208,9 @@ class _Placeholder(torch.Tensor):
             )
             result = function(*arguments, **keywords)
             return first if result is _get_local_tensor(first.missing.replacement) else result
+        if function is _aten._to_copy.default and first.guard.is_after_loop:
+            converted = _MissingGradient(missing.key, missing.tensor, None)
+            return cls(converted, first.guard, (keywords or {}).get("dtype", first.dtype))
         # `backward` adds.
         if function is _aten.add_.Tensor and missing.is_missing() and type(arguments[1]) is not cls:
             first.guard.accumulated_ids.add(id(missing.tensor))

@@ -14,6 +14,7 @@ from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
 from stepmark.state.variables.clock_readings import is_clock_reading, is_later_reading
+from stepmark.state.variables.control_flow import find_constant_locals
 from stepmark.state.variables.declarations import IDENTITY_SUFFIX, LOADER_SUFFIX, WRITES_SUFFIX
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.environment import EnvironmentCheck
@@ -64,6 +65,7 @@ class VariableCheck:
         expensive_seconds: By name, the CPU time of each unchanged variable that takes long.
         unverified_names: Those that the last snapshot could not show to be unchanged, and that
             releases up to 0.5.0 accepted.
+        wrapper_names: The types of the iterators that wrap the batches, also the declared ones.
         job_code: The job's classes and functions, by id.
     """
 
@@ -75,6 +77,7 @@ class VariableCheck:
         self.derived_digests: dict[str, int | None] = {}
         self.expensive_seconds: dict[str, float] = {}
         self.unverified_names: list[str] = []
+        self.wrapper_names: set[str] = set()
         self._costs = SnapshotCosts()
         self.job_code: dict[int, Any] = {}
         self._state, self._origins, self._declarations = state, origins, declarations
@@ -87,6 +90,8 @@ class VariableCheck:
         self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
+        self._earlier_readings: dict[tuple[object, str], object] = {}
+        """The clock readings of the previous phase, which the job may have advanced since."""
         self._state_keys: set[object] = set()
         self.mapped_files = MappedFiles()
         self._alias_names: set[str] = set()
@@ -122,7 +127,8 @@ class VariableCheck:
         # A reference would delay the `finally` block of a generator that the job has dropped.
         self._wrapper_types = {id(wrapper): type(wrapper) for wrapper in wrappers}
         self._environment = EnvironmentCheck()
-        self.report_names([*list_names(wrappers), *self._list_loader_names(graph)])
+        self.wrapper_names = list_names(wrappers)
+        self.report_names([*self.wrapper_names, *self._list_loader_names(graph)])
         if batches is not None and not self._is_released:
             self.scopes.add_loop_frames()
         variables = () if self._declarations.covers_all else self.scopes.list_variables()
@@ -196,8 +202,13 @@ class VariableCheck:
         """
         self._wrapper_types = {}
         compute_digest = self._create_listed_digester(self._create_reader(graph))
+        constant_keys = {  # Only the outermost function cannot return and be called again.
+            (prefix, name)
+            for prefix, frame in list(self.scopes.name_frames().items())[-1:]
+            for name in find_constant_locals(frame.f_code, frame.f_lasti)
+        }
         self._identity_tests = {
-            key: create_identity_test(value, compute_digest)
+            key: create_identity_test(value, None if key in constant_keys else compute_digest)
             for key, name, value in self.scopes.list_variables()
             if self._declarations.covers_name(name) or key in self._wrapper_keys
         }
@@ -212,6 +223,7 @@ class VariableCheck:
         """Call after `record_digests`. `previous` is the check of the phase that has ended."""
         keys, reader = previous._list_changed_keys(finished.graph), self._create_reader(graph)
         reader.finished_objects = finished
+        self._earlier_readings = {key: b.clock_reading for key, b in previous._baselines.items()}
         variables = list(self.scopes.list_variables())
         prefixes = tuple(f"{name}." for key, name, _ in variables if key in keys)
         values = {
@@ -284,7 +296,9 @@ class VariableCheck:
                 else reader.compute_content_digest(value)
             )
         slot_descriptor = value if type(value) is MemberDescriptorType else None
-        clock_reading = value if is_clock_reading(value) else None
+        clock_reading = self._earlier_readings.get(key)
+        if clock_reading is None or not is_later_reading(value, clock_reading):
+            clock_reading = value if is_clock_reading(value) else None
         self._baselines[key] = VariableBaseline(name, digests, clock_reading, slot_descriptor)
         if clock_reading is None:
             self._latest_digests[name] = stored_digest

@@ -43,13 +43,16 @@ class ClockHistory:
         local_time = value.replace(tzinfo=datetime.UTC).timestamp()
         return any(self.has_wall_time(local_time - offset) for offset in list(self._utc_offsets))
 
+    def is_in_monotonic_range(self, value: float) -> bool:
+        return self._first_monotonic_time <= value <= time.monotonic()
+
     def has_monotonic_time(self, value: float) -> bool:
         """On Linux, perf_counter reads the same clock.
 
         It counts from the boot, so it passes ordinary values such as 300.0 or a loss. A reading
         is a whole number of nanoseconds, and a computed value rarely is.
         """
-        if not self._first_monotonic_time <= value <= time.monotonic() or value == round(value, 1):
+        if not self.is_in_monotonic_range(value) or value == round(value, 1):
             return False
         return value == round(value, 9) or value > _MAXIMUM_EXACT_SECONDS
 
@@ -69,9 +72,13 @@ def is_clock_reading(value: Any) -> bool:
 def is_later_reading(value: Any, initial_reading: Any) -> bool:
     """Whether a variable that held `initial_reading` holds a reading now.
 
-    One reading of the monotonic clock may be a rounded number by chance, but not both.
+    One reading of the monotonic clock may be a rounded number by chance, but not both. The job
+    may advance an initial reading by a duration, as in `start += pause_seconds`.
     """
-    return is_clock_reading(value) and not (_is_rounded(value) and _is_rounded(initial_reading))
+    if _is_rounded(initial_reading):
+        return is_clock_reading(value) and not _is_rounded(value)
+    is_advanced = type(value) is float and clock_history.is_in_monotonic_range(value)
+    return is_advanced or is_clock_reading(value)
 
 
 def _is_rounded(value: Any) -> bool:

@@ -10,6 +10,7 @@ _JUMP_OPCODES = {*dis.hasjrel, *dis.hasjabs}
 _FINAL_PREFIXES = ("JUMP_FORWARD", "JUMP_BACKWARD", "RETURN_VALUE", "RETURN_CONST")
 _FINAL_PREFIXES += ("RAISE_VARARGS", "RERAISE")  # type: ignore[assignment]
 """The next instruction does not follow these."""
+_CELL_WRITE_NAMES = ("STORE_DEREF", "DELETE_DEREF")
 
 
 class LiveLocals(NamedTuple):
@@ -57,6 +58,28 @@ def find_live_locals(code: CodeType, offset: int) -> LiveLocals:
         if (unbound_reads & in_step) - list_reached(step_stores, {start}):
             carried_names.add(name)
     return LiveLocals(frozenset(possible_names), frozenset(carried_names))
+
+
+def find_constant_locals(code: CodeType, offset: int) -> set[str]:
+    """Return the locals that neither the rest of the function nor a nested one binds or deletes."""
+    instructions = list(dis.get_instructions(code))
+    start = max(index for index, item in enumerate(instructions) if item.offset <= offset)
+    reached = _search_graph([start], _list_successors(code, instructions).__getitem__)
+    names = {*code.co_varnames, *code.co_cellvars} - _list_assigned_cells(code.co_consts)
+    for instruction in map(instructions.__getitem__, reached):
+        names.difference_update(_list_accesses(instruction)[0])
+        if instruction.opname in ("DELETE_FAST", *_CELL_WRITE_NAMES):
+            names.discard(instruction.argval)
+    return names
+
+
+def _list_assigned_cells(constants: Iterable[object]) -> set[str]:
+    names: set[str] = set()
+    for code in constants:
+        if type(code) is CodeType:
+            writes = (i for i in dis.get_instructions(code) if i.opname in _CELL_WRITE_NAMES)
+            names.update((i.argval for i in writes), _list_assigned_cells(code.co_consts))
+    return names
 
 
 @functools.lru_cache(maxsize=64)

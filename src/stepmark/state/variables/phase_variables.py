@@ -76,13 +76,16 @@ class FinishedObjects:
             return None
 
 
-def create_identity_test(value: object, compute_digest: ComputeDigest) -> IdentityTest:
+def create_identity_test(value: object, compute_digest: ComputeDigest | None) -> IdentityTest:
     """It keeps only small plain data alive, because the job may free an object between phases.
 
     A larger list, dict or tuple, an ndarray and an iterator allow no weak reference, and another
-    may get their address. So their contents must be unchanged too.
+    may get their address. So their contents must be unchanged too. `compute_digest` is None if
+    the job cannot rebind the variable.
     """
     identity, cls = id(value), type(value)
+    if compute_digest is None:
+        return lambda other, _: type(other) is cls and id(other) == identity
     if issubclass(cls, int | float | complex | str | np.number) or _is_small_data(value):
         return lambda other, _: other is value
     if _allows_weak_reference(value):

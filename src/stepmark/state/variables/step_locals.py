@@ -6,20 +6,18 @@ So a snapshot keeps them if they are numbers, or small numeric data without an a
 """
 
 import itertools
-from copy import deepcopy
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from stepmark.exchange.values import decode_value
-from stepmark.state.codec.scalars import decode_scalar, encode_scalar
+from stepmark.state.codec.scalars import NAN_NAMES, decode_scalar, encode_scalar
 from stepmark.state.snapshot.format import Number, Scalar, Structure
 from stepmark.state.variables.control_flow import find_live_locals, find_loop_number
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import Scopes
-from stepmark.state.variables.step_values import encode_unshared_value
+from stepmark.state.variables.step_values import decode_step_value, encode_unshared_value
 
-_NUMBER_CLASSES = (int, complex, np.number, np.bool_)
+_NUMBER_CLASSES = (int, float, complex, np.number, np.bool_)
 
 
 class StepLocals(NamedTuple):
@@ -44,7 +42,7 @@ def read_step_locals(
         if name not in live.possible_names:
             continue
         cls = type(new_locals[full_name])
-        if cls in (type(None), bool, float):
+        if cls in (type(None), bool, float) and id(new_locals[full_name]) not in NAN_NAMES:
             result.numbers[full_name] = new_locals[full_name]
         elif issubclass(cls, _NUMBER_CLASSES):
             if scalar := encode_scalar(new_locals[full_name], True):
@@ -65,5 +63,4 @@ def locate_loop(scopes: Scopes) -> str:
 def decode_step_locals(structure: Structure) -> dict[str, object]:
     numbers, values = structure.step_numbers.items(), structure.step_values.items()
     decoded = {name: decode_scalar(n) if type(n) is Scalar else n for name, n in numbers}
-    # A decoded array is a view, which the next snapshot would omit.
-    return decoded | {name: deepcopy(decode_value(memoryview(data))) for name, data in values}
+    return decoded | {name: decode_step_value(data) for name, data in values}

@@ -1,15 +1,21 @@
 """Encodes a step's local if a copy can replace it: small numeric data that nothing else uses."""
 
+import re
 import sys
+from collections.abc import Callable
+from copy import deepcopy
 from typing import Any
 
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.exchange.values import encode_value
+from stepmark.exchange.values import decode_value, encode_value
+from stepmark.state.codec.scalars import NAN_NAMES, NANS
 
 MAX_ITEM_COUNT, MAX_ARRAY_BYTES = 1024, 64 << 10
 _NUMBER_TYPES = (type(None), bool, int, float)
+_NAME_KEY = re.compile(r".{0,15}|([a-z]{1,15}\d{0,3}([_/.]|$))+", re.DOTALL)
+"""A short text, or lowercase words such as `eval/top5_accuracy`. Other text may be a secret."""
 
 
 def encode_unshared_value(new_locals: dict[str, Any], name: str) -> bytes | None:
@@ -28,7 +34,7 @@ def encode_unshared_value(new_locals: dict[str, Any], name: str) -> bytes | None
             if len(pending) + len(value) > MAX_ITEM_COUNT:
                 return None
             keys = value if cls is dict else range(len(value))
-            if any(type(item) not in (int, str) for item in keys):
+            if not all(map(_is_storable_key, keys)):
                 return None
             pending += ((value, item, is_shared) for item in keys)
         elif (
@@ -37,9 +43,27 @@ def encode_unshared_value(new_locals: dict[str, Any], name: str) -> bytes | None
         ):
             return None
     try:
-        return encode_value(new_locals[name])
-    except UsageError:  # A dtype or a depth that the encoding lacks.
+        return encode_value(_map_leaves(new_locals[name], lambda v: NAN_NAMES.get(id(v), v)))
+    except (UsageError, RecursionError):  # A dtype or a depth that the encoding lacks.
         return None
+
+
+def decode_step_value(data: bytes) -> object:
+    """A decoded array is a view, which the next snapshot would omit. A text names a NaN."""
+    value = decode_value(memoryview(data))
+    return _map_leaves(value, lambda leaf: NANS[leaf] if type(leaf) is str else deepcopy(leaf))
+
+
+def _map_leaves(value: Any, convert: Callable[[Any], object]) -> object:
+    if type(value) is dict:
+        return {key: _map_leaves(item, convert) for key, item in value.items()}
+    if type(value) in (list, tuple):
+        return type(value)(_map_leaves(item, convert) for item in value)
+    return convert(value)
+
+
+def _is_storable_key(key: Any) -> bool:
+    return type(key) is int or (type(key) is str and bool(_NAME_KEY.fullmatch(key)))
 
 
 def _count_references(container: Any, key: object) -> int:

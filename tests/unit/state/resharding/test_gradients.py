@@ -182,7 +182,8 @@ def test_gradient_of_a_flat_parameter_is_kept_or_refused(keys):
         resize_ranks(parts, 3, create_flat_state, **options)
 
 
-def test_read_of_a_missing_gradient_after_the_loop_is_refused():
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16])
+def test_read_of_a_missing_gradient_after_the_loop_is_refused(dtype):
     snapshots = []
     options = {"create_functions": lambda *_: {"model": lambda old: old[0]}}
     parts = save_ranks(2, create_state, accumulate)
@@ -195,6 +196,7 @@ def test_read_of_a_missing_gradient_after_the_loop_is_refused():
         loop_state.end_loop()
 
     list(loop_state.wrap_batches(iterate_steps()))
+    assert state["model"].to(dtype).weight.dtype == dtype
     with pytest.raises(MismatchError, match=REFUSAL):
         state["model"].weight.grad.norm()
 
