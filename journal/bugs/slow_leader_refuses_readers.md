@@ -24,9 +24,12 @@ quorum, and one request outlasted the reader's 10 s. Now a probe and a standby's
 more timeouts while the job has a leader.
 
 **Measured.** With half of the default timeout as the delay of all of the leader's packets, nine readers, `stop`, a join, a notice and SIGTERM to all
-machines worked. Readers took 16 to 58 s. With a timeout of 12 s they took 41 to 74 s, and with 30 s about 5 minutes, while the delay also aborted
-checkpoints. After the loss or pause of all three coordinators' machines with a timeout of 30 s, a successor led after 21 and 34 s. An earlier report
+machines worked. Readers took 16 to 58 s. With a timeout of 12 s they took 41 to 74 s, and with 30 s 4 to 6 minutes, while the delay also aborted checkpoints.
+In one of those two runs, `output` and `export` still ran when the script ended after 6.5 minutes. After the loss or pause of all three coordinators' machines with a timeout of 30 s, a successor led after 21 and 34 s. An earlier report
 of 268 s did not repeat.
+
+The network tester, a model, then found that the wait ignored `--timeout`, and outlasted a Prometheus scrape, if the leader was paused and the failure
+timeout was 120 s. Both now set `Job.deadline`, which ends it. `status` has no timeout, and waits up to half of the failure timeout.
 
 **Rejected.** A wait of one failure timeout for every silent coordinator: with a long timeout, one host that is switched off would delay each `status`
 without a leader.

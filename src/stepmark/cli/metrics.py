@@ -2,6 +2,7 @@
 
 import io
 import sys
+import time
 from contextlib import ExitStack, closing
 from enum import StrEnum
 from pathlib import Path
@@ -22,6 +23,9 @@ from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, iterate_commits
 from stepmark.reader.retention import keep_readable
 
 SERVER = "Prometheus server"
+
+SCRAPE_WAIT_SECONDS = 7.0
+"""Prometheus ends a scrape after 10 s by default."""
 
 
 class MetricFormat(StrEnum):
@@ -99,6 +103,7 @@ def _open_writer(
 
 def _get_known_status(job: Job) -> JobStatus:
     """A standby knows only the state. A wait for a leader could outlast the scrape's timeout."""
+    job.deadline = time.monotonic() + SCRAPE_WAIT_SECONDS
     status = job.get_status()
     is_known = status.is_leader or job.local_dir or isinstance(job, ArchiveJob)
     return status if is_known else JobStatus(state=status.state)

@@ -49,7 +49,7 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
         states_with_step.add("stopped")  # The first reply may be the result of an earlier stop.
         return _has_ended(status)
 
-    deadline = time.monotonic() + timeout
+    job.deadline = deadline = time.monotonic() + timeout
     status = _repeat_until(job, Command("stop"), timeout, has_ended)
     while job.local_dir and job.is_running():  # The directory is free for a resume on return.
         if time.monotonic() > deadline:
@@ -69,7 +69,7 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
 @use_options(job=open_job)
 def save_checkpoint(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint now, and wait for it."""
-    deadline = time.monotonic() + timeout
+    job.deadline = deadline = time.monotonic() + timeout
     # A deposed leader's step may be older than a checkpoint that its successor has committed.
     status = _repeat_until(
         job, Command("checkpoint"), timeout, lambda s: s.has_quorum or _has_ended(s)
@@ -95,6 +95,7 @@ def drain_machine(
     timeout: Timeout = 600.0,
 ) -> None:
     """Move a machine's ranks and data elsewhere at a checkpoint."""
+    job.deadline = time.monotonic() + timeout
     status = job.get_leader_status()
     machines = {node.machine for node in status.nodes}
     matches = [name for name in machines if machine in (name, name.partition(":")[0])]
@@ -140,6 +141,7 @@ def pin_checkpoint(
     timeout: Timeout = 60.0,
 ) -> None:
     """Retain a checkpoint until it is unpinned."""
+    job.deadline = time.monotonic() + timeout
     job.get_view().find_checkpoint(step)
     _edit_record(job, Command("unpin" if remove else "pin", step), timeout)
     print(f"{'unpinned' if remove else 'pinned'} the checkpoint of step {step}")
@@ -148,6 +150,7 @@ def pin_checkpoint(
 @use_options(job=open_job)
 def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.0) -> None:
     """Go back to an older checkpoint. Newer checkpoints and their output are deleted."""
+    job.deadline = time.monotonic() + timeout
     if (status := job.send_commands()) and status.intact_step is not None:
         _discard_lost_checkpoints(job, step, status.intact_step, timeout)
         return

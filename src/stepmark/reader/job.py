@@ -111,6 +111,8 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
 
 class Job:
     _min_timeout_seconds = float("-inf")
+    deadline = float("inf")
+    """The time.monotonic() after which no request waits for a slow leader."""
 
     def __init__(
         self,
@@ -135,7 +137,11 @@ class Job:
             peers=peers,
             failure_timeout=JobConfig().failure_timeout,
         )
-        self._client = create_client(leader_wait_seconds=wait_seconds, job_id=job_id)
+        self._client = create_client(
+            leader_wait_seconds=wait_seconds,
+            job_id=job_id,
+            may_wait=lambda: time.monotonic() < self.deadline,
+        )
         self._renewal_client = create_client(
             leader_wait_seconds=GRACE_SECONDS,
             may_wait=lambda: False,
@@ -421,7 +427,7 @@ class Job:
         is_running = status.is_leader and status.state == "running"  # It has lost no majority.
         has_leader = status.has_quorum or status.hears_leader or is_running
         timeout_seconds = has_leader * SLOW_LEADER_TIMEOUTS * self._client.get_failure_timeout()
-        if self._is_read_overdue(start_time + timeout_seconds):
+        if self._is_read_overdue(max(start_time, min(start_time + timeout_seconds, self.deadline))):
             problem = "the job has no leader with a quorum"
             problem = "the job's leader does not answer in time" if has_leader else problem
             raise UnreachableError(f"{problem}: {status.message}")

@@ -10,6 +10,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from stepmark.cli.operate import stop_job
+from stepmark.errors import StepmarkError
 from stepmark.protocol.config import digest_join_list
 from stepmark.protocol.control import JobStatus, RecordReply, RecordRequest, StatusRequest
 from stepmark.quorum.envelope import encode_envelope
@@ -188,3 +190,14 @@ def test_lease_renewals_do_not_wait_for_the_reply_to_the_previous_one(start_coor
     leader, standby = start_coordinator(LEADER, delay_seconds=3600), start_coordinator(STANDBY)
     with open_job(leader, standby) as job:
         wait_until(lambda: job.renew_leases([]) and leader.request_count > 2, lambda: "no renewal")
+
+
+def test_command_obeys_its_timeout_while_the_leader_is_silent(start_coordinator, monkeypatch):
+    monkeypatch.setattr(job_module, "TIMEOUT_SECONDS", client.GRACE_SECONDS)
+    standby = start_coordinator(replace(STANDBY, hears_leader=True, failure_timeout=3600.0))
+    with (
+        open_job(start_coordinator(LEADER, delay_seconds=3600), standby) as job,
+        pytest.raises(StepmarkError, match="stop is pending"),
+    ):
+        monkeypatch.setattr(job, "get_status", lambda _commands: Job.get_status(job))
+        stop_job.__wrapped__(job, timeout=0.1)
