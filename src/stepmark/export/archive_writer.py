@@ -4,7 +4,8 @@ A command holds the destination's claim. One whose claim has expired may still b
 - With overwrite, the names of a command's objects end with a random suffix, so only its own record
   names them. Without it, the destination was empty, and the command deletes no object.
 - A command writes a marker file, and then its record, unless the record has changed since its
-  start. It then deletes the marker.
+  start. It then deletes the marker. If a request that has timed out may yet write the record again,
+  it changes the marker instead, and the next overwrite deletes that as its last step.
 - A command deletes older objects only if, after it has written its record, their command has no
   marker and the record is still its own. That other command can then never write its record.
 - Before it copies, a command deletes the objects that no record names and whose command has no
@@ -14,6 +15,7 @@ A command holds the destination's claim. One whose claim has expired may still b
 import re
 import secrets
 import threading
+import time
 from contextlib import ExitStack, suppress
 from typing import Literal
 
@@ -22,7 +24,7 @@ from msgspec.structs import replace
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.claim import DestinationClaim
-from stepmark.export.destination import claim_destination, open_destination
+from stepmark.export.destination import claim_destination, may_be_in_flight, open_destination
 from stepmark.export.earlier_arguments import replace_argument_text
 from stepmark.parts.archive import (
     OBJECT_DIRECTORY,
@@ -55,6 +57,7 @@ from stepmark.quorum.record import (
 _OBJECT_PATTERN = re.compile(r"[0-9a-f]{32}(\.0-0-0-0-\d+)?", re.ASCII)
 """parse_copy_id returns COMMAND_COPY for these names."""
 _MARKER_NAME = "publishing"
+_ENDED_MARKER = b"ended\n"
 
 
 def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> ControlRecord:
@@ -91,12 +94,16 @@ def _write_archive(
             raise _create_conflict_error(directory)
         archive.check_sizes(record.iterate_objects(), sizes)
         cleanup.pop_all()  # A write that fails may still have replaced the record.
+    start_time = time.monotonic()
     try:
         writer = open_external_directory(url, partial_suffix=f".{command_id}{PARTIAL_SUFFIX}")
         writer.write(RECORD_NAME, encode_envelope(record))
     finally:
         with suppress(OSError):  # A bucket may forbid deletion.
-            directory.delete(marker)
+            if may_be_in_flight(url, start_time):
+                directory.write(marker, _ENDED_MARKER)
+            else:
+                directory.delete(marker)
     marker_stems = {name.rpartition("_")[0] for name in directory.list_sizes(OBJECT_DIRECTORY)}
     _check_job_files(directory)
     _check_published(archive, record)
@@ -105,6 +112,10 @@ def _write_archive(
             directory.delete(f"{OBJECT_DIRECTORY}/{name}")
     _check_published(archive, record)
     _delete_other_logs(directory, earlier_record, reader.record)
+    for name, size in initial_sizes.items():
+        if name.startswith(_MARKER_NAME) and size == len(_ENDED_MARKER):
+            with suppress(OSError):
+                directory.delete(f"{OBJECT_DIRECTORY}/{name}")
     return record
 
 

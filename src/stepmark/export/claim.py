@@ -2,8 +2,9 @@
 
 Given that a listing shows every completed write (see journal/destination-claims.md):
 - A command writes its claim file and then lists. It holds the claim only if it sees no other.
-- The holder keeps changing that file's size. One that stays unchanged for EXPIRY_SECONDS is revoked
-  by the next command, so no clocks are compared, and no permission to read is needed.
+- The holder keeps changing the size of a second file. If that stays unchanged for EXPIRY_SECONDS,
+  the next command revokes the claim. So no clocks are compared, and no file is read.
+- The claim file is written only once, so no late renewal undoes a revocation.
 - A holder whose renewal is overdue lists its file before each write, and stops once it is revoked.
 """
 
@@ -28,7 +29,7 @@ EXPIRY_SECONDS = 15.0
 RELEASE_TIMEOUT_SECONDS = 15.0
 """For a renewal in flight, which would write the file again."""
 _CLAIM_NAME = re.compile(rf"{re.escape(CLAIM_PREFIX)}[0-9a-f]{{16}}")
-_MAX_CLAIM_BYTES = 251
+_MAX_RENEWAL_BYTES = 251
 
 
 class DestinationClaim:
@@ -48,9 +49,9 @@ class DestinationClaim:
         """Raise UsageError if another command is writing to the directory."""
         while True:
             self._wait_for_other_claims()
-            self.claim_id = secrets.token_hex(8)
-            self._write_claim(1)
-            if [*self._list_claims()] == [name := CLAIM_PREFIX + self.claim_id]:
+            self.claim_id, self._renewal_time = secrets.token_hex(8), _read_clock()
+            self._directory.write(name := CLAIM_PREFIX + self.claim_id, bytes(1))
+            if [*self._list_claims()] == [name]:
                 self._thread.start()
                 return self
             _revoke_claim(self._directory, name)
@@ -69,7 +70,7 @@ class DestinationClaim:
             raise self._create_loss_error()
 
     def check_exclusive(self) -> None:
-        """Unlike check_held, it also finds a revocation that a concurrent renewal has undone."""
+        """Unlike check_held, it relies on no clock."""
         if [*self._list_claims()] != [CLAIM_PREFIX + self.claim_id]:
             raise self._create_loss_error()
 
@@ -80,14 +81,10 @@ class DestinationClaim:
         )
 
     def _list_claims(self) -> dict[str, int]:
-        """Return their sizes. A revoked one is empty or absent."""
+        """Return the size of each one's renewal. A revoked one is empty or absent."""
         sizes = self._directory.list_sizes()
-        return {name: size for name, size in sizes.items() if size and _CLAIM_NAME.fullmatch(name)}
-
-    def _write_claim(self, size: int) -> None:
-        start_time = _read_clock()
-        self._directory.write(CLAIM_PREFIX + self.claim_id, bytes(size))
-        self._renewal_time = start_time
+        names = (name for name, size in sizes.items() if size and _CLAIM_NAME.fullmatch(name))
+        return {name: sizes.get(_format_renewal_name(name), 0) for name in names}
 
     def _wait_for_other_claims(self) -> None:
         """Return once they are released or revoked."""
@@ -111,11 +108,15 @@ class DestinationClaim:
                 self._directory.delete(other)
 
     def _renew_periodically(self) -> None:
-        size = 1
+        """A renewal counts one round later, because a revocation may already be under way."""
+        name, size = _format_renewal_name(CLAIM_PREFIX + self.claim_id), 0
+        previous_time = self._renewal_time
         while not self._is_released.wait(RENEWAL_SECONDS):
             with suppress(OSError, StepmarkError):  # The command's next write reports it.
+                start_time = _read_clock()
                 self.check_held()
-                self._write_claim(size := size % _MAX_CLAIM_BYTES + 1)
+                self._directory.write(name, bytes(size := size % _MAX_RENEWAL_BYTES + 1))
+                self._renewal_time, previous_time = previous_time, start_time
 
 
 def _read_clock() -> float:
@@ -123,8 +124,13 @@ def _read_clock() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
+def _format_renewal_name(claim_name: str) -> str:
+    return f"{CLAIM_PREFIX}renewal-{claim_name.removeprefix(CLAIM_PREFIX)}"
+
+
 def _revoke_claim(directory: ExternalDirectory, name: str) -> None:
     try:
         directory.delete(name)
+        directory.delete(_format_renewal_name(name))
     except PermissionError:  # A bucket may forbid deletion.
         directory.write(name, b"")

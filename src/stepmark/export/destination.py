@@ -1,5 +1,6 @@
 """Opens the directory that an export or an archive is written to."""
 
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -11,9 +12,18 @@ from stepmark.parts.external_directory import (
     ChunkSource,
     ExternalDirectory,
     check_destination_url,
+    is_object_store,
     open_external_directory,
 )
 from stepmark.protocol.text import join_names
+
+SLOW_WRITE_SECONDS = 5.0
+"""A longer write may have timed out and been retried, which a backend does not report."""
+
+
+def may_be_in_flight(url: str, start_time: float) -> bool:
+    """Whether the store may yet apply a request of a write that has just ended."""
+    return is_object_store(url) and time.monotonic() - start_time >= SLOW_WRITE_SECONDS
 
 
 def open_destination(url: str, overwrite: bool) -> ExternalDirectory:

@@ -11,16 +11,18 @@ import xxhash
 from stepmark.errors import CorruptionError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.conversion import StateConverter
-from stepmark.export.destination import ExportWriter, open_destination, start_export
+from stepmark.export.destination import (
+    ExportWriter,
+    may_be_in_flight,
+    open_destination,
+    start_export,
+)
 from stepmark.export.earlier_files import MANIFEST_NAME, list_abandoned_files
-from stepmark.parts.external_directory import is_object_store
 from stepmark.parts.layout import split_part
 from stepmark.protocol.metric_records import iterate_emitted
 from stepmark.quorum.record import LostVariable, OutputSegment
 
 COPY_BUFFER_BYTES = 32 << 20
-SLOW_WRITE_SECONDS = 5.0
-"""A longer write may have timed out and been retried, which a backend does not report."""
 
 
 class ExportedFile(msgspec.Struct, omit_defaults=True):
@@ -77,7 +79,7 @@ def export_checkpoint(
         obsolete, start_time = list(writer.earlier_names), time.monotonic()
         _publish_manifest(writer, manifest)
         # A request that has timed out may still replace the next manifest by this one.
-        if not is_object_store(url) or time.monotonic() - start_time < SLOW_WRITE_SECONDS:
+        if not may_be_in_flight(url, start_time):
             obsolete += (file.name for file in files)
         if suffix:
             reader.map_ranks(lambda index: exporter.unstage_file(files[index]), range(len(files)))

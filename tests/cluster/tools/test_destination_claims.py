@@ -10,12 +10,12 @@ from pathlib import Path
 import pytest
 
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.export import claim, safetensors_writer
+from stepmark.export import claim
 from stepmark.export.archive_writer import archive_checkpoint
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination, start_export
 from stepmark.export.safetensors_writer import export_checkpoint
-from stepmark.parts.archive import read_archive_record
+from stepmark.parts.archive import get_file_name, read_archive_record
 from stepmark.parts.external_directory import _LocalDirectory, open_external_directory
 from stepmark.reader.job import Job
 from tests.cluster.harness import read_command_output
@@ -99,6 +99,32 @@ def test_paused_export_cannot_replace_a_file_of_its_successor(tmp_path, monkeypa
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"new"}
 
 
+def test_late_renewal_does_not_undo_a_revocation(tmp_path, monkeypatch):
+    def hold_renewal(self, name, data):
+        is_renewal = threading.current_thread() is not threading.main_thread()
+        if is_renewal and not is_held.is_set():
+            is_held.set()
+            is_replaced.wait(60)
+            write(self, name, data)
+            has_arrived.set()
+        else:
+            write(self, name, data)
+
+    is_held, is_replaced, has_arrived = (threading.Event() for _ in range(3))
+    directory, write = open_destination(str(tmp_path), False), _LocalDirectory.write
+    monkeypatch.setattr(_LocalDirectory, "write", hold_renewal)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.1)
+    with start_export(directory, False) as paused:
+        assert is_held.wait(60)
+        with start_export(directory, True) as successor:
+            successor.publish_file("file", b"new")
+        is_replaced.set()
+        assert has_arrived.wait(60)
+        with pytest.raises(StepmarkError, match="taken over"):
+            paused.write_file("file", b"old")
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"new"}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/destination-claims.md")
 def test_request_in_flight_cannot_replace_a_file_of_its_successor(tmp_path, monkeypatch):
     monkeypatch.setattr(claim.DestinationClaim, "_renew_periodically", lambda self: None)
@@ -167,13 +193,30 @@ def test_slow_write_that_arrives_after_its_retry_leaves_a_complete_export(
     with monkeypatch.context() as patch:
         patch.setattr(_LocalDirectory, "link_file", lambda *_: False)
         patch.setattr(_LocalDirectory, "write", record_write)
-        patch.setattr(safetensors_writer, "is_object_store", lambda _: True)
-        patch.setattr(safetensors_writer, "SLOW_WRITE_SECONDS", 0.0)
+        patch.setattr("stepmark.export.destination.is_object_store", lambda _: True)
+        patch.setattr("stepmark.export.destination.SLOW_WRITE_SECONDS", 0.0)
         read_command_output(*command)
     staged_names = [rank["state"]["name"] for rank in json.loads(manifests[0])["ranks"]]
     assert all((tmp_path / name).exists() for name in staged_names)
     read_command_output(*command)
     assert assert_expected_export(tmp_path) == STEP_COUNT
+
+
+def test_slow_record_write_that_arrives_after_the_next_overwrite_names_stored_objects(
+    finished_run_dir, tmp_path, monkeypatch
+):
+    command = ("archive", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    with monkeypatch.context() as patch:
+        patch.setattr("stepmark.export.destination.is_object_store", lambda _: True)
+        patch.setattr("stepmark.export.destination.SLOW_WRITE_SECONDS", 0.0)
+        read_command_output(*command, "--step", step := find_middle_step(finished_run_dir))
+    late_record = (tmp_path / "record").read_bytes()
+    read_command_output(*command)
+    (tmp_path / "record").write_bytes(late_record)
+    assert read_archive_record(str(tmp_path)).get_committed_step() == step
+    read_command_output(*command)
+    expected = set(map(get_file_name, read_archive_record(str(tmp_path)).iterate_objects()))
+    assert {path.name for path in (tmp_path / "objects").iterdir()} == expected
 
 
 def test_overwrite_needs_room_for_only_two_exports(finished_run_dir, tmp_path, monkeypatch):

@@ -292,7 +292,7 @@ def test_export_never_deletes_a_file_that_it_writes(tmp_path, monkeypatch):
     monkeypatch.setattr(_LocalDirectory, "delete", record_and_delete)
     for _ in range(2):
         export_model(model, tmp_path / "export")
-    assert [name.startswith(CLAIM_PREFIX) for name in set(deleted_names)] == [True, True]
+    assert [name.startswith(CLAIM_PREFIX) for name in set(deleted_names)] == [True] * 4
 
 
 def test_model_is_not_exported_beside_an_adapter_of_unknown_origin(tmp_path):
