@@ -47,3 +47,9 @@ class Rollback(BaseException):
 
     It derives from BaseException so that `except Exception` does not catch it.
     """
+
+
+def check_utf8(name: str, *texts: str | None) -> None:
+    """A command line may hold any bytes, but messages and records hold only UTF-8."""
+    if any(text and text != text.encode(errors="replace").decode() for text in texts):
+        raise UsageError(f"{name} is not valid UTF-8")

@@ -12,7 +12,7 @@ import typer
 from typer import Option
 
 from stepmark.cli.help_panels import ARCHIVE, CLUSTER, FAILURES, RESUME, SECURITY, TUNING
-from stepmark.errors import UsageError
+from stepmark.errors import UsageError, check_utf8
 from stepmark.parts.archive import open_archive
 from stepmark.parts.external_directory import check_destination_url, normalize_url
 from stepmark.protocol.config import MAX_DATA_FRAGMENTS, MAX_PARITY_FRAGMENTS, JobConfig
@@ -346,6 +346,7 @@ def create_credentials(
         raise UsageError("--trusted-network turns encryption off, so it excludes the TLS options")
     if token_file is None:
         return None
+    check_utf8("--job-name", job_name)
     tls = TlsFiles(*paths) if paths else None
     credentials = Credentials(read_secret(token_file, job_name), job_name, tls, trusted_network)
     _ = credentials.client_context  # Refuses unusable TLS files now, not at each connection.

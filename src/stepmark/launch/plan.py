@@ -17,7 +17,7 @@ import tenacity
 from msgspec.structs import replace
 
 from stepmark.arguments import digest_arguments, format_arguments
-from stepmark.errors import UsageError
+from stepmark.errors import UsageError, check_utf8
 from stepmark.files import create_directory, is_disk_full, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.launch.colocation import register_failure_domain
@@ -297,6 +297,10 @@ def plan_machine(
     resources: ExitStack, run_dir: Path, job: JobConfig, options: MachineOptions
 ) -> LaunchPlan:
     """The coordinator listens on `port`, the storage node on the next, then one per agent."""
+    check_utf8("--failure-domain", options.failure_domain)
+    check_utf8("--token-file", str(options.token_file.resolve()))
+    if tls := options.credentials.tls:
+        check_utf8("the path of a TLS file", tls.certificate, tls.key, tls.authority)
     check_token_file(options.token_file)
     check_token_strength(options.token_file, options.credentials.job_name)
     _wait_for_previous_launcher(run_dir)
@@ -426,11 +430,13 @@ def _lock_run_directory(
 ) -> Path:
     """It writes no file. A directory that it creates is removed again if it stays empty."""
     check_local_destination("--dir", run_dir)
-    texts = {"--dir": str(run_dir.resolve()), "the target": job.target or ""}
-    texts |= {f"argument {index + 1} after --": text for index, text in enumerate(job.args)}
-    for name, text in texts.items():
-        if text != text.encode(errors="replace").decode():
-            raise UsageError(f"{name} is not valid UTF-8")
+    check_utf8("--dir", str(run_dir.resolve()))
+    check_utf8("the target", job.target)
+    check_utf8("--archive", job.archive_destination)
+    check_utf8("--from-archive", job.archive_url)
+    check_utf8("--allow-change", *job.allowed_changes)
+    for index, text in enumerate(job.args):
+        check_utf8(f"argument {index + 1} after --", text)
     if job.target:
         location, _ = split_target(job.target)
         if location.endswith(".py") and not Path(location).is_file():

@@ -30,6 +30,28 @@ def test_invalid_host_name_is_refused_by_name(tmp_path, option):
         CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
 
 
+@pytest.mark.parametrize(
+    "option",
+    [
+        "--archive",
+        "--from-archive",
+        "--allow-change",
+        "--failure-domain",
+        "--job-name",
+        "--token-file",
+    ],
+)
+def test_option_that_is_not_utf_8_is_refused_by_name(tmp_path, option):
+    for token_file in (tmp_path / "token\udcff", tmp_path / "token"):
+        token_file.touch(0o600)
+        token_file.write_text(secrets.token_hex(32))
+    arguments = ["node", "jobs:train", "--workers", 1, "--dir", tmp_path / "run"]
+    arguments += ["--token-file", token_file, "--join", "127.0.0.1", "--host", "127.0.0.1"]
+    arguments += [option, tmp_path / "token\udcff"]
+    with pytest.raises(UsageError, match=f"{option} is not valid UTF-8"):
+        CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+
+
 def test_first_host_creates_the_job_once_its_name_resolves(tmp_path, monkeypatch):
     records = {}
     monkeypatch.setattr(name_groups, "resolve_addresses", lambda host: records.get(host, []))
