@@ -904,6 +904,20 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 | `test_lease_renewal.py`, `test_polled_status.py`, `test_repeated_commands.py` | Their stubs follow the new interfaces. No assertion has changed. |
 | `test_every_port_refuses_unauthenticated_and_malformed_frames` | It damaged a frame by setting its last byte to 0, which that byte now is. It flips a bit instead. |
 
+Another model, which had not changed them, read these tests, and those of the watchdog, the hung directory and Slurm's batch host.
+
+| Test | Verdict |
+|---|---|
+| `test_signalled_launcher_...` | It lost one case: it passed without the poller's call of `choose_status`. **Restored** as `test_status_that_the_relay_gets_during_a_poll_replaces_that_of_a_standby`. |
+| `SignalledCommand` | As strict. It matches the launcher, and the planted bug `ignored_relay_status` is still found. |
+| The stubs, and the damaged frame | As strict. A flipped bit damages a frame whatever its content. |
+| The watchdog | As strict for the product. It covers both helpers, and the time limit is that of its neighbours. |
+| The hung directory, and Slurm's batch host | Only their marks as expected failures were removed. |
+
+## Two files for a claim
+
+A test of `tests/unit/tools/test_weights_export.py` requires that two exports delete only their claims. Each claim now has two files, so it expects four names.
+
 ## The launcher's watchdog
 
 `test_helpers_end_if_their_launcher_and_agent_are_killed_together` was an expected failure that gave one helper 1 s to be reaped. Only the init process can reap it, and may take longer.

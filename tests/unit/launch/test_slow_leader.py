@@ -33,6 +33,23 @@ def test_signalled_launcher_polls_the_coordinators_only_without_a_relayed_status
     client.get_status.assert_called_with(False, [notice])
 
 
+def test_status_that_the_relay_gets_during_a_poll_replaces_that_of_a_standby(monkeypatch):
+    def reply_as_standby(*_):
+        relay.fetch_status.return_value = RUNNING
+        return STANDBY
+
+    for name in ("ControlClient", "RelayClient", "CoordinatorHost"):
+        monkeypatch.setattr(launcher, name, MagicMock())
+    client, relay, statuses = launcher.ControlClient(), launcher.RelayClient(), []
+    relay.fetch_status.return_value = client.poll_status.return_value = None
+    client.get_status.side_effect = reply_as_standby
+    plan = MagicMock(job=JobConfig())
+    with closing(launcher._StatusPoller(plan, lambda: statuses.append(poller.status))) as poller:
+        poller.repeat_command(Command("drain"))
+        wait_until(lambda: statuses, lambda: "no request was sent")
+    assert statuses == [RUNNING]
+
+
 def test_machine_without_a_coordinator_asks_for_no_node_list_at_the_end():
     poller = SimpleNamespace(include_nodes=False)
     launcher._wait_for_other_machines(MagicMock(nodes=[]), None, poller, STOPPED, {"agent"})
