@@ -32,6 +32,7 @@ class CheckpointReader:
         view = job.get_view()
         self.record = view.record
         self.checkpoint = view.find_checkpoint(step)
+        job.check_step(step)
         self._job = job
         self._accepts_lost_output = accepts_lost_output
         self._history = History(view.record, self.checkpoint.step)

@@ -33,6 +33,11 @@ class ArchiveJob(Job):
             return replace(status, message="the job had not ended at the archived step")
         return status
 
+    def describe_rollback(self) -> str:
+        record = self.get_view().record
+        rollback = self._archive.describe_rollback(record)
+        return rollback and f"{rollback}, which has step {record.get_committed_step()}"
+
     def _fetch_view(self) -> CommittedView:
         try:
             return CommittedView(self._archive.read_newest_record(), self._archive)

@@ -266,6 +266,18 @@ class Job:
             self._wait_for_leader(status, start_time)
         return status
 
+    def describe_rollback(self) -> str:
+        """Return an empty string unless the job has discarded the view's newest checkpoint."""
+        return ""
+
+    def check_step(self, step: int | None) -> None:
+        """As with --from-archive, a discarded step must be chosen explicitly."""
+        if step is None and (rollback := self.describe_rollback()):
+            raise UsageError(
+                f"{rollback}; choose one of the steps that `stepmark checkpoints --archive` lists "
+                "with --step, or with the argument `step` of load_state"
+            )
+
     def get_view(self, refresh: bool = False) -> CommittedView:
         """Threads that wait during a failed refresh share its error, and so its timeout."""
         earlier_error = self._view_error

@@ -57,6 +57,8 @@ def iterate_commits(
         view.check_newest()
         if previous:
             get_newest_history(previous).check_record(view.record)
+        elif rollback := job.describe_rollback():
+            sys.stderr.write(f"warning: {rollback}; the result includes the discarded steps\n")
         rank_count = view.count_output_ranks()
         if rank is not None and rank_count:
             check_rank(rank, rank_count)

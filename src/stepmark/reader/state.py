@@ -45,6 +45,7 @@ def load_state(
     states are whole, and a module's keys lack the prefixes of DDP and `torch.compile`.
     """
     with closing(open_location(run_dir)) as job:
+        job.check_step(step)
         if lost_variables := job.get_view().record.diagnostics.lost_variables:
             warnings.warn(describe_lost_variables(lost_variables), stacklevel=2)
         return (read_merged_state if merge else read_rank_state)(job, rank, step)
