@@ -520,3 +520,20 @@ def test_status_names_an_unreadable_pin_that_blocks_a_drain():
     signal_hosts(cluster, [host])
     cluster.run_until(lambda: "pin --remove" in get_leader_status(cluster).drain_error)
     assert not get_leader_status(cluster).is_evacuating
+
+
+@pytest.mark.parametrize("notice_count", [1, 2])
+def test_exits_after_the_outcome_cost_no_votes_if_a_signalled_machine_exits_last(notice_count):
+    cluster = start_machines(4 + notice_count, 2, step_count=1000)
+    cluster.send_command(Command("stop"))
+    signal_hosts(cluster, cluster.hosts[4:])
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.run_for(0.1)
+    expected = cluster.checker.newest
+    leader_host = cluster.find_leader().host
+    for host in [host for host in cluster.hosts[:4] if host is not leader_host][:2]:
+        for node in list(host.processes.values()):
+            cluster.crash_node(node)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.checker.newest.voters == expected.voters
+    assert cluster.checker.newest.membership.parity_count == 2

@@ -85,9 +85,10 @@ class Drains:
         operations: Operations,
         next_attempt: int,
         is_ending: bool,
+        is_archiving: bool,
         recently_absent: Set[int],
     ) -> DrainPlan:
-        """is_ending: the leader has decided the job's outcome."""
+        """is_ending: the leader has decided the outcome. is_archiving: a copy delays the exit."""
         if self._recently_absent is None:  # The silence of a receiver may have begun a generation.
             silent = recently_absent & set(record.storage_nodes)
             self._receivers = {node: record.get_location(node) for node in silent}
@@ -96,7 +97,9 @@ class Drains:
         launchers = tuple(drain.launcher for drain in operations.list_drains() if drain.is_forced)
         if not set(launchers).issubset(self.plan.signalled_launchers):
             self._notice_time = now - self._registry.paused_seconds
-        plan = self._choose_plan(now, record, operations, is_ending)
+        is_served = self._context.config.target is None or self._has_serving_agent()
+        are_nodes_exiting = bool(record.outcome) and not (is_archiving or is_served)
+        plan = self._choose_plan(now, record, operations, is_ending, are_nodes_exiting)
         previous, self.plan = self.plan, plan._replace(signalled_launchers=launchers)
         if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
             self._first_attempt = next_attempt
@@ -178,7 +181,12 @@ class Drains:
         )
 
     def _choose_plan(
-        self, now: float, record: ControlRecord, operations: Operations, is_ending: bool
+        self,
+        now: float,
+        record: ControlRecord,
+        operations: Operations,
+        is_ending: bool,
+        are_nodes_exiting: bool,
     ) -> DrainPlan:
         """A drain that the job cannot afford is suspended, unless its machine leaves regardless."""
         requests, is_stopping = operations.list_drains(), operations.stop_requested
@@ -189,9 +197,9 @@ class Drains:
         signalled = frozenset(self._find_live_nodes(d for d in chosen if not d.is_complete))
         is_ending = is_ending or is_stopping or record.outcome is not None
         forced_requests = [request for request in requests if request.is_forced]
-        evacuation = (
-            self._choose_evacuation(record, chosen + forced_requests) if signalled else None
-        )
+        evacuation = None
+        if signalled and not are_nodes_exiting:  # Each exit would count as a loss.
+            evacuation = self._choose_evacuation(record, chosen + forced_requests)
         if record.outcome and self._is_single_exit(now, signalled, evacuation):
             evacuation = None  # SIGTERM may be ending the commands one by one, whose disks stay.
         may_go_on = not (is_ending or (evacuation and self._lacks_storage(record, chosen)))
@@ -257,10 +265,13 @@ class Drains:
         """
         nodes = self._registry.storage
         leaving = (nodes[node].info.process_id for node in signalled if node in nodes)
-        is_served = any(not r.info.has_target for r in self._registry.repair_agents.values())
+        is_served = self._has_serving_agent()
         if not (record.outcome and is_served and self.plan.process_ids.isdisjoint(leaving)):
             return False
         return self._survives_loss(record, signalled)
+
+    def _has_serving_agent(self) -> bool:
+        return any(not report.info.has_target for report in self._registry.repair_agents.values())
 
     def _list_unconfirmed_nodes(self, now: float) -> set[int]:
         """Return the storage nodes without a report since the last notice, which may be gone."""

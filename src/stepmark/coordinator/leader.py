@@ -236,11 +236,17 @@ class Leader:
     def _observe_storage(self, now: float) -> None:
         record, registry = self.record, self._context.registry
         self._operations.discard_ended_requests(record)
-        is_ending = self._outcome is not None
+        is_ending, is_archiving = self._outcome is not None, self.archive.is_pending(record)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
         absent = self._membership.recently_absent
         plan = self.drains.update_plan(
-            now, record, self._operations, self._attempts.next_number, is_ending, absent
+            now,
+            record,
+            self._operations,
+            self._attempts.next_number,
+            is_ending,
+            is_archiving,
+            absent,
         )
         self._must_stop = plan.must_stop or self._is_at_stop_step()
         self.draining = set(plan.process_ids)
