@@ -11,7 +11,7 @@ from stepmark.quorum.compat.records import FIRST_VERSION_WITH_SECTIONS, decode_f
 from stepmark.quorum.record import ControlRecord
 
 MAGIC = b"STEPMARK"
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 """Apart from the record's sections in version 6, each version only adds fields with defaults."""
 RETAINED_VERSION = 6
 """Its release ignores the fields that FORMAT_VERSION adds, and no edit of the record needs them."""

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from stepmark.transport.noise import SessionCiphers
 
-MAGIC = b"STEPMRK\x09"  # The last byte is the protocol version.
+MAGIC = b"STEPMRK\x0a"  # The last byte is the protocol version.
 NOISE_MODE, TLS_MODE, PLAIN_MODE = b"N", b"T", b"P"
 ADDRESS_BYTES = 24
 HANDSHAKE_TIMEOUT_SECONDS = 10.0

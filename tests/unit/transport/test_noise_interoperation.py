@@ -16,7 +16,7 @@ from stepmark.transport.sockets import receive_exactly
 library = pytest.importorskip("noise.connection")
 
 CREDENTIALS = Credentials("a secret of the unit tests", "night")
-PROLOGUE = b"STEPMRK\x09N"
+PROLOGUE = b"STEPMRK\x0aN"
 HANDSHAKE_MESSAGE_BYTES = 80, 128, 64
 JOB_KEY = hmac.digest(b"a secret of the unit tests", PROLOGUE + b"night", "sha256")
 
