@@ -888,6 +888,19 @@ Another model, which had not changed it, read `test_ending_three_of_five_serving
 | `test_packages_import_only_from_earlier_layers` | `exchange` is one layer below `state`. | Imports still point one way. |
 | The audit's `check_trial_once` | It allows one further trial after a manifest without digests. | Such a resume now requests one. Any other repetition is still a violation. |
 
+Another model, which had not changed them, compared these tests with their earlier forms.
+
+| Test | Verdict |
+|---|---|
+| The late local | Strict: the steps, options and assertions are the same, and `tests/unit/state/test_step_values.py` requires the exact result for a list of numbers. |
+| The comprehension with a call | **Tightened:** no test required the refusal of the old case, `[str(step) for step in steps]`, but only that its bytecode is recognized. `test_comprehension_that_converts_the_steps_is_refused` runs it. |
+| The two cases of `zero_().add_()` | Strict: both forms of the reference are run, and the values are asserted. |
+| The layers | Strict enough: `state` may now import `exchange`, which only `step_values.py` does. No other pair has changed by this move, because the later layers keep their order. |
+| `check_trial_once` | **Tightened:** any manifest without digests excused a trial, even if no generation had resumed from it. It now requires that resume. |
+
+That reader also changed `test_only_an_upload_makes_the_job_skip_a_scheduled_checkpoint`. It took a local snapshot one step before the checkpoint, which the ranks
+[no longer do](bugs/local_snapshot_stalls_next_checkpoint.md). It takes it two steps before, and its timeouts and results are unchanged.
+
 ## Datasets
 
 - `test_fingerprint_equals_that_of_release_0_2_0` runs under version 5 of the input rules, because version 6 omits the headers of tar files. Its digests are unchanged.

@@ -182,24 +182,25 @@ def check_trial_once(scenario, history, model):
     """A job has at most one trial restore, which is no failure and needs the replay check.
 
     It is repeated only if the job failed before its next commit, and so left it unverified, or
-    once after each manifest without digests, whose resume has no replay check.
+    once after each resume from a manifest without digests, which has no replay check.
     """
     failed_generations = {
         event["generation"]
         for event in select_logged(history, "failure")
         if event["cause"] != "coordinator"  # That one is logged by the next generation.
     }
-    job_indexes, previous_steps = set(), {}
+    job_indexes, previous_generations = set(), {}
     unverified = [e for e in select_events(history, "accepted") if e.get("is_verified") is False]
     for event in select_logged(history, "trial"):
-        job_index, step = event["generation"] // GENERATION_STRIDE, event.get("restored_step", 0)
+        job_index = event["generation"] // GENERATION_STRIDE
         if any(
-            manifest["time"] < event["time"]
-            and previous_steps.get(job_index, 0) < manifest["step"] < step
+            manifest["step"] == restore["step"] and manifest["time"] < restore["time"]
+            for restore in select_events(history, "restore")
+            if previous_generations.get(job_index, 0) < restore["generation"] <= event["generation"]
             for manifest in unverified
         ):
             job_indexes.discard(job_index)
-        previous_steps[job_index] = step
+        previous_generations[job_index] = event["generation"]
         if job_index in job_indexes or not scenario.has_replay_check:
             yield f"an unexpected trial restore: {event}"
         ends = [e for e in history if e.get("event") in ("commit", "outcome")]

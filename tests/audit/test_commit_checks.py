@@ -42,10 +42,14 @@ def test_trial_is_repeated_only_after_a_failure_before_the_next_commit(names, vi
     assert len(list(check_trial_once(scenario, history, None))) == violation_count
 
 
-@pytest.mark.parametrize(("is_verified", "violation_count"), [(False, 1), (True, 2)])
-def test_unverified_manifest_permits_one_further_trial(is_verified, violation_count):
+@pytest.mark.parametrize(
+    ("is_verified", "resumed_step", "violation_count"), [(False, 5, 1), (True, 5, 2), (False, 1, 2)]
+)
+def test_unverified_resume_permits_one_further_trial(is_verified, resumed_step, violation_count):
     scenario = Scenario(0, create_workload(0, 3), is_local=True, options=(), episodes=())
     trials = [{"kind": "logged", "event": "trial", "restored_step": step} for step in (1, 6, 9)]
     trials.insert(1, {"kind": "accepted", "step": 5, "is_verified": is_verified})
+    trials.insert(1, {"kind": "restore", "step": 1})
+    trials.insert(3, {"kind": "restore", "step": resumed_step})
     history = [event | {"time": index, "generation": index} for index, event in enumerate(trials)]
     assert len(list(check_trial_once(scenario, history, None))) == violation_count

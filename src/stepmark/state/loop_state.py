@@ -80,6 +80,7 @@ if TYPE_CHECKING:
 
 BatchT = TypeVar("BatchT")
 NO_DECLARATIONS = Declarations()
+MAX_NAME_TRIAL_COUNT = 5
 RELEASED_VERSION = 3
 """That of the snapshots of release 0.3.0. Earlier ones have no digests of variables."""
 
@@ -388,10 +389,7 @@ class LoopState:
             self._print_warning(path, f"this checkpoint may not resume exactly: {reason}")
         names = self._announce_placeholders(structure)
         names.update(structure.callables, new_locals, self._phase_names)
-        attribute_names = self._origins.attributes.changed_names
-        names.update(map(_remove_digits, attribute_names))
-        attribute_names.clear()
-        names.update(f"<metric>{_remove_digits(name)}" for name in metric_names)
+        names |= self._select_trial_names(metric_names)
         self.needs_trial |= not names <= self._omitted_names
         self._omitted_names |= names
         structure.omitted_names = sorted(self._omitted_names)
@@ -465,6 +463,21 @@ class LoopState:
     def list_unsaved_variables(self) -> list[str]:
         """Name the variables that may have had other values when a repeated step first ran."""
         return list(self.declarations.names)
+
+    def _select_trial_names(self, metric_names: Iterable[str]) -> set[str]:
+        """Return the new attributes and metrics, and a name that counts the trial which they cause.
+
+        The job may compute such names without end, so they cause at most MAX_NAME_TRIAL_COUNT.
+        """
+        attribute_names = self._origins.attributes.changed_names
+        names = {*attribute_names, *(f"<metric>{name}" for name in metric_names)}
+        attribute_names.clear()
+        names = set(map(_remove_digits, names)) - self._omitted_names
+        counters = (f"<trial>{index}" for index in range(MAX_NAME_TRIAL_COUNT))
+        counter = next(itertools.filterfalse(self._omitted_names.__contains__, counters), None)
+        if counter is None:
+            return set()
+        return names | {counter} if names and not self.needs_trial else names
 
     def _list_loader_names(self, graph: Graph) -> Iterator[str]:
         names = list_unsaved_names(

@@ -4,7 +4,7 @@ from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
 from stepmark.protocol.metric_records import MetricRecord, encode_record
 
 MAX_METRIC_NAME_COUNT = 1024
-"""Bounds the trial restores that new names cause."""
+"""Bounds the names that each snapshot compares with those of the previous one."""
 
 
 class OutputBuffer:

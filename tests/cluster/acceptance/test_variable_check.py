@@ -148,6 +148,12 @@ def test_comprehension_that_keeps_its_results_must_be_listed(cluster, write_job)
     assert result.read_output() == b"012"
 
 
+def test_comprehension_that_converts_the_steps_is_refused(cluster, write_job):
+    source = "def train(worker):\n    for _ in [str(s) for s in worker.steps({}, range(3))]: pass"
+    cluster.run(write_job(source), exit_code=1, **OPTIONS)
+    assert "UsageError: a comprehension" in cluster.read_log()
+
+
 LATE_GLOBAL_JOB = """
 import calendar, time
 

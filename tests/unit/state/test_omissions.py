@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from stepmark.state.loop_state import MAX_NAME_TRIAL_COUNT
 from tests.unit.state.helpers import LocalWorker, track_state
 
 torch = pytest.importorskip("torch")
@@ -76,3 +77,15 @@ def test_new_metric_and_later_phase_need_a_trial():
         return [*requests, is_trial_needed(second), is_trial_needed(second)]
 
     assert LocalWorker(0).run_job(train) == [True, False, True, True, False]
+
+
+def test_computed_attribute_names_cause_a_bounded_number_of_trials():
+    def train(worker):
+        for step in worker.steps({"tracker": (tracker := Tracker())}, save_variables=False):
+            setattr(tracker, "x" * (step + 1), step)
+            if worker.loop_state.needs_trial:
+                generations.add(worker.generation)
+
+    generations = set()
+    LocalWorker(30, range(3, 30, 3)).run_job(train)
+    assert generations == set(range(1, MAX_NAME_TRIAL_COUNT + 1))

@@ -89,8 +89,8 @@ def test_request_stays_pending_until_a_new_permit_arrives():
 
 @pytest.mark.parametrize(("is_local", "expected"), [(True, [(2, 6, False)]), (False, [])])
 def test_only_an_upload_makes_the_job_skip_a_scheduled_checkpoint(is_local, expected):
-    rank = Rank(Permit(1, due=True, local=is_local), step=3, checkpoint_steps=5)
-    assert list_snapshots(run_step(rank)) == [(1, 4, False)]
+    rank = Rank(Permit(1, due=True, local=is_local), step=2, checkpoint_steps=5)
+    assert [list_snapshots(run_step(rank)) for _ in range(2)] == [[(1, 3, False)], []]
     actions = run_step(rank)
     timeouts = [action.timeout for action in actions if isinstance(action, WaitForDirective)]
     assert (timeouts, list_snapshots(actions)) == ([2.5 if is_local else 1.0], [])
