@@ -2,6 +2,7 @@
 
 import mmap
 import multiprocessing
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -100,6 +101,44 @@ def test_trial_leaves_the_locks_of_its_parent_released(start_method):
     lock = multiprocessing.get_context(start_method).Lock()
     assert trial_process.run_trial(lambda _: lock.acquire(), lambda done, total: None) is True
     assert lock.acquire(block=False)
+
+
+@pytest.mark.parametrize("class_name", ["Lock", "RLock"])
+@pytest.mark.parametrize("task_class", [threading.Thread, multiprocessing.context.ForkProcess])
+def test_trial_is_killed_outside_the_critical_sections_of_its_tasks(task_class, class_name):
+    """The task acquires the locks in the reverse order of their creation."""
+    inner_lock, outer_lock = (getattr(multiprocessing, class_name)() for _ in range(2))
+    counts = multiprocessing.RawArray("i", 2)
+
+    def increment_counts():
+        with outer_lock:
+            counts[0] += 1
+            time.sleep(0.2)
+            with inner_lock:
+                counts[1] += 1
+        time.sleep(120)
+
+    def start_task(report_progress):
+        task_class(target=increment_counts, daemon=True).start()
+        wait_until(lambda: counts[0])
+        return True
+
+    assert trial_process.run_trial(start_task, lambda done, total: None) is True
+    assert list(counts) == [1, 1]
+    assert all(lock._semlock._get_value() == 1 for lock in (inner_lock, outer_lock))
+
+
+def test_lock_that_is_never_released_does_not_block_the_end_of_a_trial(monkeypatch):
+    monkeypatch.setattr("stepmark.integrations.torch.process_locks._TIMEOUT_SECONDS", 0)
+
+    def start_thread(report_progress):
+        threading.Thread(target=time.sleep, args=(120,), daemon=True).start()
+        return True
+
+    lock = multiprocessing.Lock()
+    with lock:
+        assert trial_process.run_trial(start_thread, lambda done, total: None) is True
+        assert not lock.acquire(block=False)
 
 
 def test_trial_ends_when_an_inherited_process_pool_fails(monkeypatch):
