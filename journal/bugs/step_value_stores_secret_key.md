@@ -5,7 +5,7 @@ Status: fixed
 **Found by** the state tester, a model.
 
 **Symptom.** `usage = {os.environ["API_KEY"]: 3}` in a step put the key into the fragments. After a resume, `math.nan in scores` was false, and the job exited 0.
-No release had either for a container, but `score is math.nan` was lost in 0.5.0 too.
+No release had either bug.
 
 **Cause.** The [small values of a step](late_change_fails_first_recovery.md) exclude text only as a value. Their encoding is that of a broadcast, which has no named NaNs.
 

@@ -187,6 +187,12 @@ class _Placeholder(torch.Tensor):
         placeholder.missing, placeholder.guard = missing, guard
         return placeholder
 
+    def share_memory_(self) -> "_Placeholder":
+        """PyTorch would copy the storage, which has no memory, without a dispatch."""
+        if self.missing.replacement is not None:
+            _get_local_tensor(self.missing.replacement).share_memory_()
+        return self
+
     @classmethod
     def __torch_dispatch__(  # type: ignore[override]
         cls, function: Any, types: Any, arguments: Any = (), keywords: Any = None

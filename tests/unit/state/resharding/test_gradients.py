@@ -196,7 +196,7 @@ def test_read_of_a_missing_gradient_after_the_loop_is_refused(dtype):
         loop_state.end_loop()
 
     list(loop_state.wrap_batches(iterate_steps()))
-    assert state["model"].to(dtype).weight.dtype == dtype
+    assert state["model"].to(dtype).share_memory().weight.dtype == dtype
     with pytest.raises(MismatchError, match=REFUSAL):
         state["model"].weight.grad.norm()
 
