@@ -11,7 +11,12 @@ from typing import NamedTuple
 
 import xxhash
 
-from stepmark.agent.process_memory import DescendantMemory, ProcessPeaks, read_sizes
+from stepmark.agent.process_memory import (
+    DescendantMemory,
+    ProcessPeaks,
+    read_descendant_bound,
+    read_sizes,
+)
 from stepmark.protocol.packing import MemoryReport
 from stepmark.protocol.process import list_children
 
@@ -90,9 +95,11 @@ class MemoryUsage:
             peak_bytes = self._worker_peak_bytes + self._other_peak_bytes
             peak_bytes += full_buffer_bytes
             has_part_size = part_size > 0
-        used_bytes = worker_bytes + other_bytes + buffer_bytes
+        tree_bytes = worker_bytes
+        if descendant_bytes:  # They may have exited since that measurement.
+            tree_bytes += min(descendant_bytes, read_descendant_bound(worker_pid))
+        used_bytes = tree_bytes + other_bytes + buffer_bytes
         pools = read_available_bytes()
-        tree_bytes = worker_bytes + descendant_bytes
         growth_bytes = max(0, max(self._worker_peak_bytes, part_size) - tree_bytes)
         growth_bytes += max(0, self._buffer_count * part_size - buffer_bytes)
         self.headroom = Headroom(part_size, growth_bytes, min(pools.values()) + prestarted_bytes)

@@ -85,6 +85,11 @@ def measure_descendant_bytes(pid: int) -> int | None:
     return max(0, size) if all(map(_read_anonymous_bytes, descendants)) else None
 
 
+def read_descendant_bound(pid: int) -> int:
+    """Return an upper bound of measure_descendant_bytes, without reading page tables."""
+    return sum(map(_read_anonymous_bytes, _iterate_descendants(pid)))
+
+
 def _iterate_descendants(pid: int) -> Iterator[int]:
     with suppress(OSError):  # A process may exit at any time.
         for child in list_children(pid):

@@ -10,7 +10,7 @@ _REPAIR_SUFFIX = "/repair"
 
 class MemoryReport(Struct, frozen=True, array_like=True):
     used_bytes: int
-    """A lower bound of what the agent, its workers and its buffers use now."""
+    """A lower bound of what the agent, its workers, their children and its buffers use now."""
     available_bytes: dict[int, int]
     """By pool: the host's memory, and each cgroup with a limit. Machines may share a pool."""
     may_pack: bool = True

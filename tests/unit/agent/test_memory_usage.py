@@ -88,9 +88,8 @@ def start_worker(*statements):
         worker.communicate(b"\n")
 
 
-def test_peak_counts_the_pages_that_forked_children_share_once():
+def test_peak_and_use_count_the_pages_that_forked_children_share_once():
     fork_children = f"""
-table = b"x" * {SIZE}
 ready, exit_pipe = os.pipe(), os.pipe()
 for index in range(4):
     if not os.fork():
@@ -101,16 +100,26 @@ for index in range(4):
         os._exit(0)
     os.read(ready[0], 1)
 """
-    with start_worker(fork_children) as (pid, run_statement):
+    end_children = "os.close(exit_pipe[1]); [os.wait() for _ in range(4)]"
+    with start_worker(f"table = b'x' * {SIZE}", fork_children, end_children) as (
+        pid,
+        run_statement,
+    ):
+        run_statement()
+        initial = MemoryUsage((), may_pack=True).measure_memory(0, pid, 1, 0)
         run_statement()
         usage, deadline = MemoryUsage((), may_pack=True), time.monotonic() + 60
         for now in itertools.count():
             report = usage.measure_memory(now, pid, 1, 0)
-            if report.peak_bytes - report.used_bytes > SIZE / 2:
+            if report.peak_bytes - initial.peak_bytes > SIZE / 2:
                 break
             assert time.monotonic() < deadline
             time.sleep(0.01)
-    assert report.peak_bytes - report.used_bytes == pytest.approx(SIZE, rel=0.2)
+        run_statement()
+        final = usage.measure_memory(now + 1, pid, 1, 0)
+    assert report.peak_bytes - initial.peak_bytes == pytest.approx(SIZE, rel=0.2)
+    assert report.used_bytes - initial.used_bytes == pytest.approx(SIZE, rel=0.2)
+    assert final.peak_bytes - final.used_bytes == pytest.approx(SIZE, rel=0.2)
 
 
 def test_peak_keeps_freed_memory_of_the_setup_but_no_unmapped_file(tmp_path):
