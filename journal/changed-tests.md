@@ -948,3 +948,24 @@ Like its neighbours, it now requires both helpers to have exited within 30 s.
 | `tests/unit/coordinator/test_spare_storage.py` | Each machine has its own address, because nodes with one address now divide one disk. |
 | `test_3000_checkpoints_...` | Stricter. The record's size counts `storage_nodes` again, which adds 42 bytes to its bound. The peak may exceed the first sample by the original 80 objects plus the 90 of a compaction, so an early peak is bounded again. Samples just after a compaction were tried, and still varied by 100 objects. |
 | `test_job_survives_the_loss_of_as_many_holders_as_it_has_parity` | 128 machines now store 16+8. The other assertions are unchanged. |
+
+## Second reading of the simulator's rows for pairs, readers, former names and groups
+
+Another model, which had changed none of them, compared each with its earlier form.
+
+| Test | Verdict |
+|---|---|
+| `test_ending_serving_machines_in_pairs_keeps_five_voters` | As strict. Six and seven machines take the same steps. |
+| `test_only_a_read_that_started_before_the_end_delays_the_exit` | Weaker: its 15 s no longer outlasted a lease, so it passed without any renewal after the end, and no late read lacked a release. **Restored** by two cases of 42 s. |
+| `test_reader_has_a_lease_before_it_waits_for_the_record` | Stricter |
+| `test_wiped_disk_without_a_target_joins_after_the_record_has_dropped_its_name` | Stricter. Only the record can now supply the name. |
+| `test_groups_divide_the_nodes_whatever_joins_and_leaves` | Weaker: nothing required 32 nodes in the groups of over 115 machines with named racks. **Restored** by a second case. |
+| `test_small_fleet_survives_a_rack_that_no_failure_domain_names` | Stricter |
+| `test_job_survives_the_loss_of_as_many_holders_as_it_has_parity` | Weaker: it no longer lost eight holders of 32+8. **Restored** with `--data-fragments 32`, which [showed a bug](bugs/narrow_groups_override_data_fragments.md). |
+| `test_spare_storage.py` | As strict. It always meant separate disks, and no assertion has changed. |
+| `test_3000_checkpoints_...` | Stricter. It keeps every assertion, adds one, and the 42 bytes are those of `storage_nodes`. |
+
+## Children in an agent's used memory
+
+`test_peak_counts_the_pages_that_forked_children_share_once` measured the children as the peak's excess over the used bytes, which now include them.
+`test_peak_and_use_count_the_pages_that_forked_children_share_once` requires that excess after their exit, with the same tolerance, and also the growth of both figures while they run.

@@ -37,14 +37,20 @@ def test_lease_survives_a_crash_before_its_record_is_committed():
     assert cluster.checker.newest.checkpoints[0].step == step
 
 
-@pytest.mark.parametrize("is_same_reader", [False, True])
-def test_only_a_read_that_started_before_the_end_delays_the_exit(is_same_reader):
+@pytest.mark.parametrize(
+    ("is_same_reader", "is_last", "read_count"),
+    [(False, True, 15), (False, False, 42), (True, False, 42)],
+)
+def test_only_a_read_that_started_before_the_end_delays_the_exit(
+    is_same_reader, is_last, read_count
+):
+    """Each case lasts for 12 s more than one lease."""
     cluster = start_cluster(step_count=1000)
     leader = cluster.find_leader()
     cluster.send_command(Command("stop"))
-    for client_id in range(1, 16):
+    for client_id in range(1, read_count + 1):
         client_id = 1 if is_same_reader else client_id
-        cluster.send_command(Command("read", client_id=client_id, is_last=not is_same_reader))
+        cluster.send_command(Command("read", client_id=client_id, is_last=is_last))
         cluster.run_for(1)
         status = leader.machine.get_status(leader.read_clock(), include_nodes=False)
     assert (status.state, status.has_readers) == ("stopped", is_same_reader)

@@ -53,9 +53,15 @@ def finish_with_intact_pin(cluster):
     assert cluster.checker.newest.checkpoints[0].step == step
 
 
-@pytest.mark.parametrize(("machine_count", "code"), [(12, (8, 3)), (32, (16, 4)), (128, (16, 8))])
-def test_job_survives_the_loss_of_as_many_holders_as_it_has_parity(machine_count, code):
-    cluster = start_fleet(machine_count, step_count=24, options={"checkpoint_steps": 4})
+@pytest.mark.parametrize(
+    ("machine_count", "data_fragments", "code"),
+    [(12, None, (8, 3)), (32, None, (16, 4)), (128, None, (16, 8)), (128, 32, (32, 8))],
+)
+def test_job_survives_the_loss_of_as_many_holders_as_it_has_parity(
+    machine_count, data_fragments, code
+):
+    options = {"checkpoint_steps": 4, "data_fragments": data_fragments}
+    cluster = start_fleet(machine_count, step_count=24, options=options)
     assert list_codes(cluster) == {code}
     assert get_redundancy(cluster) == code[1]
     for rank, part in enumerate(cluster.checker.newest.checkpoints[0].parts):

@@ -97,7 +97,7 @@ class CoordinatorMachine:
         )
         self._committed_outcome = CommittedOutcome(context)
         self._recorder = FailureRecorder(context)
-        self.membership = Membership(config.failure_timeout)
+        self.membership = Membership(config.failure_timeout, config.data_fragments)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
         self._read_time = math.inf

@@ -17,10 +17,11 @@ from stepmark.quorum.tolerance import RETAINED_PARITY_COUNT, fit_parity_count, u
 
 
 class Membership:
-    def __init__(self, failure_timeout: float) -> None:
+    def __init__(self, failure_timeout: float, data_fragments: int | None = None) -> None:
         self.recently_absent: frozenset[int] = frozenset()
         self.candidates: Electorate | None = None
         """The members of the change that is being prepared."""
+        self._data_fragments = data_fragments
         self._candidate_version = NO_VERSION
         self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
         self._absence_times: dict[int, float] = {}
@@ -133,7 +134,11 @@ class Membership:
         parity_count = update_parity_count(record, domains.values())
         node_ids = domains.keys() | filter(keeps_group, chain(*record.membership.holder_groups))
         groups = update_holder_groups(
-            record.membership.holder_groups, node_ids, get_location, parity_count
+            record.membership.holder_groups,
+            node_ids,
+            get_location,
+            parity_count,
+            self._data_fragments,
         )
         if (parity_count, groups) == (
             record.membership.parity_count,

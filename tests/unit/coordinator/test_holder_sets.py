@@ -53,11 +53,12 @@ def test_simulation_shows_the_risk_of_a_single_ring():
     assert neighbour_risk > 0.9
 
 
+@pytest.mark.parametrize("rack_size", [1, 4])
 @settings(max_examples=60, derandomize=True, deadline=None)
 @given(st.lists(st.integers(0, 300), min_size=1, max_size=5), st.randoms(use_true_random=False))
-def test_groups_divide_the_nodes_whatever_joins_and_leaves(node_counts, rng):
+def test_groups_divide_the_nodes_whatever_joins_and_leaves(rack_size, node_counts, rng):
     def get_location(node):
-        return Location(f"host{node}", f"host{node}")
+        return Location(f"host{node}", f"host{node // rack_size}")
 
     groups = ()
     for count in node_counts:
@@ -65,7 +66,7 @@ def test_groups_divide_the_nodes_whatever_joins_and_leaves(node_counts, rng):
         groups = update_holder_groups(groups, node_ids, get_location, 8)
         assert groups or count < 80
         assert sorted(chain(*groups)) == (sorted(node_ids) if groups else [])
-        width = 40 if count < 116 else max(24, count // 8)
+        width = 40 if count < 116 or rack_size > 1 else max(24, count // 8)
         assert all(len(group) >= int(0.8 * width) for group in groups)
         assert update_holder_groups(groups, node_ids, get_location, 8) == groups
 

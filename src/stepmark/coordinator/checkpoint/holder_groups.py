@@ -29,10 +29,12 @@ def update_holder_groups(
     node_ids: Set[int],
     get_location: Callable[[int], Location],
     parity_count: int,
+    data_fragments: int | None = None,
 ) -> HolderGroups:
     """Return the groups of node_ids that differ least from previous, or () for a single group."""
     domains = [get_location(node).failure_domain for node in node_ids]
-    width = get_default_data_count(parity_count, domains) + parity_count
+    requested_count = min(data_fragments or 0, get_default_data_count(parity_count))
+    width = max(requested_count, get_default_data_count(parity_count, domains)) + parity_count
     max_count = int(len(node_ids) / (MIN_MEAN_FRACTION * width))
     group_count = max(len(node_ids) // width, min(len(previous), max_count))
     if group_count < 2:
