@@ -1,10 +1,10 @@
 """With default options, a relay that carries all traffic of `stepmark node` can read none of it."""
 
-import select
 import socket
 import socketserver
 import threading
 from contextlib import ExitStack, contextmanager, suppress
+from multiprocessing.connection import wait
 
 import pytest
 
@@ -34,7 +34,7 @@ def record_traffic(address, target_address, recordings):
             routes = {client: (server, bytearray()), server: (client, bytearray())}
             recordings.extend([(address[1], recording) for _, recording in routes.values()])
             while True:
-                for source in select.select(routes, [], [])[0]:
+                for source in wait(routes):
                     destination, recording = routes[source]
                     if not (data := source.recv(1 << 20)):
                         return

@@ -3,10 +3,10 @@
 import asyncio
 import errno
 import resource
-import select
 import socket
 import threading
 from contextlib import ExitStack, suppress
+from multiprocessing.connection import wait
 
 import pytest
 
@@ -90,7 +90,7 @@ def test_oldest_idle_connection_is_closed_at_half_of_the_descriptor_limit(monkey
             client, server = map(stack.enter_context, socket.socketpair())
             clients.append(client)
             stack.enter_context(limiter.register_connection(server))
-        assert select.select(clients, [], [], 0)[0] == clients[:1]
+        assert wait(clients, timeout=0) == clients[:1]
 
 
 def test_server_names_the_descriptor_limit_once(monkeypatch, caplog):
