@@ -18,13 +18,16 @@ from stepmark.coordinator.scheduling import formation
 from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.manifests.files import CatalogFile, decode_checkpoint_chain
 from stepmark.quorum.manifests.replication import StorageSet
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.relay.machine import RelayMachine
-from stepmark.storage import manifest_store
+from stepmark.storage.live_objects import index_objects, merge_indexes
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.manifest_replica import ManifestReplica
+from stepmark.storage.manifest_store import ManifestStore
 from tests.simulation import sharing_model
 from tests.simulation.adoption_bugs import ADOPTION_BUGS
 from tests.simulation.cluster import Cluster
@@ -309,10 +312,22 @@ def plant_share_without_upload() -> Iterator[None]:
 
 
 def plant_collected_share() -> AbstractContextManager:
-    def index_objects(original, objects, identities):
-        return original([stored for stored in objects if stored.key.kind != "share"], identities)
+    """Only the newest checkpoint protects its shares."""
 
-    return _wrap_method(manifest_store, "index_objects", index_objects)
+    def check_catalog(original, store, digest, present, identities, result) -> None:
+        original(store, digest, present, identities, result)
+        if digest not in result.complete:
+            return
+        catalog = decode_envelope(store._read_file(digest), CatalogFile)
+        indexes = [store._indexes[chain, identities] for chain in catalog.outputs]
+        for entry in catalog.checkpoints:
+            checkpoint = decode_checkpoint_chain(list(map(store._read_file, entry.chain)))[-1]
+            if entry is not catalog.checkpoints[-1]:
+                checkpoint = replace(checkpoint, shared=())
+            indexes.append(index_objects(checkpoint.list_objects(), identities))
+        result.complete[digest] = merge_indexes(indexes)
+
+    return _wrap_method(ManifestStore, "_check_catalog", check_catalog)
 
 
 def plant_lasting_allowed_change() -> AbstractContextManager:

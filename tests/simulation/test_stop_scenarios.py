@@ -41,6 +41,32 @@ def start_long_evaluation(monkeypatch):
     return cluster, durations
 
 
+def test_stop_before_the_last_report_of_a_restore_keeps_the_checkpoint_and_resumes_exactly():
+    cluster = start_cluster(step_count=40)
+    agents, leader = [find_agent(cluster, rank) for rank in range(2)], cluster.find_leader()
+    agents[0].kill_worker()
+    cluster.run_until(lambda: len(cluster.list_events("assignment")) == 2)
+    committed_step = cluster.get_committed_step()
+    cluster.network.filters.append(
+        lambda source, target, _: source.host is agents[1].host and target is leader
+    )
+    cluster.run_until(
+        lambda: (
+            (report := leader.machine.leader.group.reports[0]).progress.step > committed_step
+            and report.progress.generation == leader.machine.leader.generation
+        )
+    )
+    assert len(cluster.list_events("running")) == 1
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome, FAILURE_TIMEOUT)
+    assert cluster.checker.newest.outcome.state == "stopped"
+    assert cluster.get_committed_step() == committed_step
+    cluster.network.filters.clear()
+    cluster.relaunch_job()
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == committed_step
+
+
 def test_stop_interrupts_the_code_after_the_loop(monkeypatch):
     cluster, durations = start_long_evaluation(monkeypatch)
     for _ in range(2):  # The second launch takes no checkpoint of its own.

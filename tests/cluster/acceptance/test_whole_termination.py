@@ -35,3 +35,26 @@ def test_job_resumes_although_one_machine_restarts_before_another_has_seen_the_s
         machines.wait_for_status(lambda status: status["state"] == "running")
     finally:
         machines.kill()
+
+
+def test_leader_whose_sigterm_follows_the_end_stays_for_a_late_launcher(tmp_path):
+    machines = Machines(tmp_path, host_count=3)
+    try:
+        machines.configure(epochs=10**5)
+        machines.hold_at("step-6")
+        machines.start(range(3), "--create", *OPTIONS)
+        machines.wait_for_arrivals(describe=machines.read_logs)
+        machines.wait_for_status(lambda status: status["state"] == "running")
+        launchers = [psutil.Process(machines.processes[index].pid) for index in (0, 2)]
+        for launcher in launchers:
+            launcher.suspend()
+        machines.hold_at(None)
+        machines.call("stop")
+        machines.terminate()
+        launchers[0].resume()
+        machines.wait_for_status(lambda status: status["superseded_launch_ids"])
+        launchers[1].resume()
+        machines.wait(75)
+        assert "no checkpoint could be committed" not in machines.read_logs()
+    finally:
+        machines.kill()

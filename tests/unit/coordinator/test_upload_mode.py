@@ -118,6 +118,11 @@ def test_job_that_cannot_gain_is_never_gated(settings, model):
     assert not any(Job(**settings).run_commits(COMMIT_COUNT, model))
 
 
+def test_job_with_failures_every_30_seconds_is_gated_only_for_probes():
+    is_gated = Job().run_commits(COMMIT_COUNT, LossModel(0.05, 30.0, None))
+    assert is_gated.count(True) <= MAX_PROBE_COUNT
+
+
 def test_job_with_a_free_core_is_gated_only_until_its_first_upload_has_a_baseline():
     job = Job(paced_costs=(0.0, 15.0), gated_costs=(0.0, 30.0))
     assert job.run_commits(COMMIT_COUNT) == [False, True] + [False] * (COMMIT_COUNT - 2)
