@@ -70,6 +70,11 @@ def change_arguments_twice(run, rng):
     return list(majority)
 
 
+def has_failed_for_the_variable(run):
+    status = run.clients.last_status
+    return status.state == "failed" and "local_step_count" in status.message
+
+
 @register_fault(LIFECYCLE_WEIGHTS, 3)
 def lose_variable(run, rng):
     """A recovery that lacks an undeclared variable is refused, and so is a new launch."""
@@ -81,7 +86,7 @@ def lose_variable(run, rng):
         force_recovery(run)
         # A scheduled commit may precede the request, and the first one ends the job.
         run.wait_until(
-            lambda: FAULTS["checkpoint"](run, None) or run.clients.last_status.state == "failed",
+            lambda: FAULTS["checkpoint"](run, None) or has_failed_for_the_variable(run),
             "a checkpoint without the variable",
             0.2,
         )

@@ -63,3 +63,11 @@ def train(worker):
             (directory / "crashed").touch()
             os.kill(os.getpid(), signal.SIGKILL)
         worker.emit(apply_step(state["weights"], batch.step))
+
+
+def run_until_buffers_are_mapped(worker):
+    state, buffers = {"weights": create_weights()}, worker._session.buffers[:2]
+    for _ in worker.steps(state, range(10**6)):
+        if all(buffer.prefaulted_size > state["weights"].nbytes for buffer in buffers):
+            worker.finish()
+        time.sleep(0.01)
