@@ -17,7 +17,7 @@ Only the first row's failure was reproduced.
 **Cost.** None. No assertion changed.
 
 `test_lost_leader` also failed in 3 of 26 runs with pauses on overloaded cores: the new leader counted the killed machine a
-second time, as a lost agent. The test now ends that agent first. A machine whose agent outlives its leader still counts twice.
+second time, as a lost agent. The test now ends that agent first. The double count has since been [fixed](lost_leader_counts_twice.md).
 
 `test_machine_that_missed_the_end_...` failed in 1 of 20 such runs: the paused machine's worker, which had imported the old
 number of epochs, got the rank. The test now kills that worker before its machine resumes.

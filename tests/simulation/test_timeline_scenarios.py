@@ -226,6 +226,25 @@ def test_machine_lost_near_a_failover_is_charged_once(delay_timeouts, is_leader_
     assert get_status(cluster).failures_by_machine == {host.name: 1 for host in hosts}
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+def test_agent_that_outlives_its_leader_counts_again_only_after_the_recovery(is_running):
+    sizes = {"workers": 3, "spares": 2, "storage_nodes": 5, "coordinators": 3}
+    cluster = start_cluster(**sizes, colocated=True, step_count=1000)
+    leader, event = cluster.find_leader(), "running" if is_running else "assignment"
+    cluster.crash_node(leader)
+    cluster.run_until(lambda: len(cluster.list_events(event)) == 2)
+    agent_id = leader.host.processes["agent"].info.process_id
+    assert agent_id in cluster.find_leader().machine.leader.group.assignments
+    cluster.cut_power(leader.host)
+    cluster.run_until_step(cluster.get_committed_step() + 10)
+    status = get_status(cluster)
+    assert status.failures_by_machine == {leader.host.name: 1 + is_running}
+    assert status.failure_count == 1 + is_running
+    by_cause = status.lost_time.by_cause
+    expected = by_cause["coordinator"] + by_cause.get("lost", 0.0)
+    assert status.lost_time.by_machine[leader.host.name] == pytest.approx(expected)
+
+
 @pytest.mark.parametrize("returns", [True, False])
 def test_step_of_the_leaders_wall_clock_is_no_active_time(returns):
     cluster = start_cluster(step_count=1000)

@@ -291,7 +291,7 @@ class TimelineBuilder:
         partial_step = 0.5 if last.cause == FAILOVER and not last.detection_seconds else 0.0
         while state.spans:
             span = state.spans[-1]
-            if span.first_step < step and span.last_step <= step:
+            if span.first_step < step and span.last_step + partial_step <= step:
                 break
             step_count, partial_step = max(1, span.last_step - span.first_step) + partial_step, 0.0
             kept_fraction = max(0, step - span.first_step) / step_count

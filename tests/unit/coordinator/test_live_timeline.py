@@ -39,3 +39,16 @@ def test_30_hours_are_small_and_have_the_totals_of_the_whole_log(failure_probabi
     page = render_report(stored, "run", dead_machines=["<b>"])
     assert "<dd>3,000</dd>" in page and "<td>&lt;b&gt;</td><td>dead</td>" in page
     assert all(f"<td>{name}</td>" in page for name in expected.machines)
+
+
+@pytest.mark.parametrize("resumed_step", [9, 10])
+def test_step_that_a_failover_interrupts_is_lost_whichever_step_resumes(resumed_step):
+    """Each step takes 1 s. The ranks outlive their leader, and are fenced in step 10."""
+    events = [
+        Event(0.0, "generation", generation=1),
+        Event(0.0, "running", generation=1),
+        Event(10.5, "failure", generation=2, step=10, cause="coordinator"),
+        Event(12.5, "running", generation=2, step=resumed_step),
+    ]
+    losses = build_timeline(events).losses_by_cause["coordinator"]
+    assert losses.get_lost_seconds() == pytest.approx(12.5 - resumed_step)

@@ -36,6 +36,8 @@ class FailureRecorder:
         self._inherited_agents: dict[int, str] = {}
         """The rank_agents of a lost leader. Each is lost unless it reports at _report_deadline."""
         self._report_deadline = 0.0
+        self._lost_leader_machine = ""
+        """Until the ranks run again, the loss of its agent is part of the logged failover."""
         self._observed_liveness: tuple[object, ...] = ()
         self._stored_event_count = self._count_stored_events()
 
@@ -64,7 +66,7 @@ class FailureRecorder:
     def advance_clock(self, now: float, record: ControlRecord, is_running: bool) -> None:
         log, seconds, self._clock = self.log, now - self._clock, now
         if is_running or record.outcome:
-            self.reached_step = 0
+            self.reached_step, self._lost_leader_machine = 0, ""
         retention_seconds = RETENTION_TIMEOUTS * self._context.config.failure_timeout
         self.log = replace(
             log,
@@ -121,18 +123,25 @@ class FailureRecorder:
         if diagnosis.failures and (reason := attribution.describe_job_failure(rank_machines)):
             message = f"{reason}; the last on {diagnosis.message}"
             diagnosis = dataclasses.replace(diagnosis, message=message, stops_job=True)
-        context.log_event(
-            "failure",
-            step=step,
-            detection_seconds=detection_seconds,
-            cause=diagnosis.cause,
-            error_type=next((failure.error_type for failure in diagnosis.failures.values()), ""),
-            location=next((failure.location for failure in diagnosis.failures.values()), ""),
-            ranks=diagnosis.ranks,
-            machines=machines,
-            message=diagnosis.message,
-            stops_job=diagnosis.stops_job,
-        )
+        new_machines = machines
+        if diagnosis.cause == "lost" and not diagnosis.stops_job:
+            new_machines = [name for name in machines if name != self._lost_leader_machine]
+        if new_machines != machines:
+            self._lost_leader_machine = ""
+        if new_machines or not machines:
+            first = next(iter(diagnosis.failures.values()), None)
+            context.log_event(
+                "failure",
+                step=step,
+                detection_seconds=detection_seconds,
+                cause=diagnosis.cause,
+                error_type=first.error_type if first else "",
+                location=first.location if first else "",
+                ranks=diagnosis.ranks,
+                machines=new_machines,
+                message=diagnosis.message,
+                stops_job=diagnosis.stops_job,
+            )
         for machine, quarantine in attribution.list_quarantines().items():
             if machine in machines and diagnosis.is_evidence and not diagnosis.stops_job:
                 context.log_event(
@@ -223,7 +232,7 @@ class FailureRecorder:
                 step_seconds = report.step_times.step_seconds if report.step_times else 0.0
                 is_stalled = seconds > step_seconds + context.config.heartbeat_seconds
                 detection_seconds = min(detection_seconds, seconds * is_stalled)
-        self.reached_step = step
+        self.reached_step, self._lost_leader_machine = step, machine
         context.log_event(
             "failure",
             step=step or state.step,
