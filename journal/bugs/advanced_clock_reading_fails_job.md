@@ -8,6 +8,9 @@ Status: fixed
 
 **Cause.** A reading [had to be a whole number of nanoseconds](value_in_monotonic_range_lost.md), and such a sum is none.
 
-**Fix.** Only the initial value must be one. If it is not rounded either, a later value need only be in the clock's range. A later phase inherits the initial reading.
+**Fix.** The initial or the current value must be an unrounded reading, and the other need only be in the clock's range. A later phase inherits the initial
+reading. The rule also covers the attributes of an object that only its `load_state_dict` restores.
 
-**Test.** `test_reading_may_be_advanced_by_a_duration_in_each_phase`. **Cost.** A computed value in that range is exempt if its initial value alone has four to nine decimals.
+**Left.** A `TorchLoader`'s variables have no initial value to compare with, so such a sum counts as data there. That was read, and not run.
+
+**Test.** The last three tests of `tests/unit/state/test_clock_readings.py`. **Cost.** A computed value in that range is exempt if its initial value alone has four to nine decimals.

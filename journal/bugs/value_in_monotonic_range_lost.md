@@ -15,4 +15,4 @@ and its current value have at most three decimals or are float32 values. One suc
 
 **Left.** A computed value has at most nine decimals by chance: one in 10,000 near 1,000, and 1.5% near 100,000. That must hold at the start; see [the later fix](advanced_clock_reading_fails_job.md).
 
-**Test.** `test_value_in_the_monotonic_range_of_an_old_standby_is_named`. **Cost.** A reading to which the job has added a fraction before the loop is no longer exempt.
+**Test.** `test_value_in_the_monotonic_range_of_an_old_standby_is_named`. **Cost.** A variable that never holds an unchanged reading is no longer exempt.

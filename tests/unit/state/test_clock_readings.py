@@ -101,3 +101,32 @@ def test_reading_may_be_advanced_by_a_duration_in_each_phase(clocks):
 
     clocks.uptime = 100.123456789
     LocalWorker(0).run_job(train)
+
+
+def test_timer_may_start_before_its_first_reading(clocks):
+    def train(worker):
+        last_time = clocks.monotonic() - 1 / 3
+        for _ in worker.steps({}):
+            last_time = clocks.monotonic()  # noqa: F841
+
+    clocks.uptime = 101.123456789
+    LocalWorker(4, [2]).run_job(train)
+
+
+def test_attribute_of_an_object_with_a_file_may_be_advanced(clocks):
+    class Reader:
+        def __init__(self):
+            self.start_time, self.lines = 100.123456789, open(__file__)  # noqa: SIM115
+
+        def state_dict(self):
+            return {"offset": 0}
+
+        def load_state_dict(self, values):
+            pass
+
+    def train(worker):
+        for _ in worker.steps(state := {"reader": Reader()}):
+            state["reader"].start_time += 1 / 3
+
+    clocks.uptime = 110.0
+    LocalWorker(4, [2]).run_job(train)

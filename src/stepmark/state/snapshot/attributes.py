@@ -17,7 +17,7 @@ from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scal
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import SUBMODULES, join_attribute_path
-from stepmark.state.variables.clock_readings import is_clock_reading
+from stepmark.state.variables.clock_readings import is_clock_reading, is_later_reading
 from stepmark.state.variables.exemptions import AttributeHolder, is_exempt_class, is_output_file
 
 _MISSING = object()
@@ -68,6 +68,13 @@ class AttributeTracker:
         # By origin and name. An attribute with None has changed, or is always saved.
         self._baselines: dict[str | None, dict[str, Baseline | None]] = {}
         self._record_baselines(graph, reader)
+        self._clock_readings = {
+            (find_path(owner.root), name): value
+            for owner in graph.owners
+            if owner.is_object
+            for name, value in owner.read_attributes().items()
+            if is_clock_reading(value)
+        }
 
     def _is_declared(self, origin: str | None, name: str) -> bool:
         return _get_variable_name(origin, name) in self._job.declarations.names
@@ -296,6 +303,7 @@ class AttributeTracker:
                 name: reader.compute_digest(value)
                 for name, value in changed.items()
                 if not (reader.is_exempt(value) or is_output_file(value) or is_clock_reading(value))
+                if not is_later_reading(value, self._clock_readings.get((origin, name)))
             }
 
     def _has_own_state_dict(self, value: Any) -> bool:

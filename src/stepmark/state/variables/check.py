@@ -13,7 +13,11 @@ from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
-from stepmark.state.variables.clock_readings import is_clock_reading, is_later_reading
+from stepmark.state.variables.clock_readings import (
+    is_clock_reading,
+    is_in_clock_range,
+    is_later_reading,
+)
 from stepmark.state.variables.control_flow import find_constant_locals
 from stepmark.state.variables.declarations import IDENTITY_SUFFIX, LOADER_SUFFIX, WRITES_SUFFIX
 from stepmark.state.variables.digest import Digester
@@ -41,7 +45,7 @@ class VariableBaseline(NamedTuple):
     digests: list[int | None]
     """Each value that counts as unchanged."""
     clock_reading: object
-    """The value, if it is one."""
+    """The value, if it is in a clock's range."""
     slot_descriptor: MemberDescriptorType | None
     """The value, if it is one. A class has one for each slot, and they are immutable."""
 
@@ -297,10 +301,11 @@ class VariableCheck:
             )
         slot_descriptor = value if type(value) is MemberDescriptorType else None
         clock_reading = self._earlier_readings.get(key)
-        if clock_reading is None or not is_later_reading(value, clock_reading):
-            clock_reading = value if is_clock_reading(value) else None
+        is_inherited = clock_reading is not None and is_later_reading(value, clock_reading)
+        if not is_inherited:
+            clock_reading = value if is_in_clock_range(value) else None
         self._baselines[key] = VariableBaseline(name, digests, clock_reading, slot_descriptor)
-        if clock_reading is None:
+        if not (is_inherited or is_clock_reading(value)):
             self._latest_digests[name] = stored_digest
 
     def _create_reader(self, graph: Graph, skipped: Iterable[object] = ()) -> VariableReader:

@@ -69,16 +69,19 @@ def is_clock_reading(value: Any) -> bool:
     )
 
 
-def is_later_reading(value: Any, initial_reading: Any) -> bool:
-    """Whether a variable that held `initial_reading` holds a reading now.
+def is_in_clock_range(value: Any) -> bool:
+    """Whether `value` may be a reading, or the sum of one and a duration."""
+    is_monotonic = type(value) is float and clock_history.is_in_monotonic_range(value)
+    return is_monotonic or is_clock_reading(value)
 
-    One reading of the monotonic clock may be a rounded number by chance, but not both. The job
-    may advance an initial reading by a duration, as in `start += pause_seconds`.
+
+def is_later_reading(value: Any, initial_value: Any) -> bool:
+    """Whether a variable that held `initial_value`, which is in a clock's range, is a timer.
+
+    One of the two may be a rounded number by chance, or a sum as in `start += pause_seconds`.
     """
-    if _is_rounded(initial_reading):
-        return is_clock_reading(value) and not _is_rounded(value)
-    is_advanced = type(value) is float and clock_history.is_in_monotonic_range(value)
-    return is_advanced or is_clock_reading(value)
+    readings = filter(is_clock_reading, (initial_value, value))
+    return is_in_clock_range(value) and not all(map(_is_rounded, readings))
 
 
 def _is_rounded(value: Any) -> bool:
