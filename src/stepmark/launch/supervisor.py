@@ -1,5 +1,6 @@
 """Keeps one process running for each node of this machine."""
 
+import math
 import os
 import selectors
 import signal
@@ -150,7 +151,9 @@ class Supervisor:
         if self._poll_callback:
             self._poll_callback()
         now = time.monotonic()
-        if now >= self._lease_check_time:
+        # A start checks the lease too, and needs the result of a check that took too long.
+        next_start = min((s.start_time for s in self._slots if not s.process), default=math.inf)
+        if now >= self._lease_check_time and next_start > now + RENEWAL_SECONDS:
             self._lease_check_time = now + RENEWAL_SECONDS
             self._check_lease()
         for slot in self._slots:

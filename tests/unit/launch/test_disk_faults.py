@@ -6,6 +6,7 @@ import secrets
 import subprocess
 import sys
 import threading
+from concurrent.futures import Future
 from contextlib import ExitStack
 from functools import cache, partial
 from unittest.mock import Mock
@@ -15,7 +16,7 @@ import pytest
 from stepmark import disk_thread
 from stepmark.agent import log_writer, worker_process
 from stepmark.agent.worker_process import WorkerProcess
-from stepmark.launch import plan
+from stepmark.launch import plan, supervisor
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.logs import LogEntry
 from stepmark.protocol.process import PYTHON_COMMAND
@@ -61,6 +62,23 @@ def test_prints_go_on_while_the_log_hangs_and_the_log_names_its_gap(tmp_path, mo
     WorkerProcess._write_lines(process, b"3\n")
     worker_process.get_log_writer().wait_for_writes()
     assert (tmp_path / "logs/rank-0.log").read_text() == f"0\n1\n{log_writer.DROP_NOTICE}3\n"
+
+
+def test_storage_node_starts_although_each_check_of_the_lease_is_slow(monkeypatch):
+    def start_check(_function):
+        checks.append(Future())
+        return checks[-1]
+
+    checks, clock = [], Mock(**{"monotonic.return_value": 0.0})
+    monkeypatch.setattr(supervisor, "time", clock)
+    monkeypatch.setattr(supervisor.DiskThread, "run_call", staticmethod(start_check))
+    monkeypatch.setattr(supervisor.socket, "socketpair", Mock(side_effect=InterruptedError))
+    nodes = supervisor.Supervisor([Mock(role="storage")], subprocess.DEVNULL, Mock())
+    with pytest.raises(InterruptedError):  # The start has begun.
+        for seconds in range(0, 20, 2):
+            clock.monotonic.return_value = seconds
+            nodes.poll_nodes(0.0)
+            checks[-1].set_result(None)
 
 
 @pytest.mark.parametrize(("number", "is_wiped"), [(errno.EIO, False), (errno.ENOENT, True)])
