@@ -36,6 +36,7 @@ from stepmark.protocol.logs import MAX_EVENT_LOG_BYTES, append_line
 from stepmark.protocol.relay import MachineReport, StorageReply
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
+from stepmark.transport.resolver import describe_server_failure, is_ip_address
 from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 
 ADVANCE_GAP_FACTOR = 3
@@ -51,6 +52,7 @@ GC_THRESHOLDS = (500_000, 2, 2)
 """The first is above the object count of a burst of reports, so that none starts a collection."""
 ACCEPT_ERROR_SECONDS = 10.0
 """For this long, the status names a failure to accept a connection."""
+NAME_CHECK_SECONDS = 5.0
 OWNER_TIMEOUT_SECONDS = 60.0
 """A later answer of the archive's store is ignored, because it could stop a job in mid-run."""
 Request = MachineReport | StorageReply | CoordinatorReport | Command | StatusRequest | RecordRequest
@@ -88,6 +90,7 @@ def _read_import_source(
 class CoordinatorNode:
     _accept_error: tuple[float, str] = (-math.inf, "")
     """The time and the cause of the last failure to accept a connection."""
+    _name_server_error = ""
 
     def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
         self._config = config
@@ -133,6 +136,8 @@ class CoordinatorNode:
         if self._config.job.target and (url := self._config.job.archive_destination):
             loop = asyncio.get_running_loop()
             threading.Thread(target=self._read_archive_owner, args=(url, loop), daemon=True).start()
+        if hosts := [host for host, _ in self._config.coordinators if not is_ip_address(host)]:
+            threading.Thread(target=self._check_name_server, args=(hosts,), daemon=True).start()
         credentials, timeout = self._config.credentials, self._config.job.failure_timeout
         await serve_channels(
             listener,
@@ -292,13 +297,20 @@ class CoordinatorNode:
     def _observe_accept_error(self, cause: str) -> None:
         self._accept_error = time.monotonic(), cause
 
+    def _check_name_server(self, hosts: list[str]) -> None:
+        """Processes with cached addresses do not notice its failure, which blocks each new one."""
+        while True:
+            self._name_server_error = describe_server_failure(hosts)
+            time.sleep(NAME_CHECK_SECONDS)
+
     def _create_status(self, now: float, include_nodes: bool) -> JobStatus:
         status = self._add_wait_advice(now, self._machine.get_status(now, include_nodes))
         error_time, cause = self._accept_error
-        if status.state in FINAL_STATES or now - error_time > ACCEPT_ERROR_SECONDS:
+        is_recent = now - error_time <= ACCEPT_ERROR_SECONDS
+        error = f"cannot accept a connection: {cause}" if is_recent else self._name_server_error
+        if status.state in FINAL_STATES or not error:
             return status
-        error = f"{self._config.name} cannot accept a connection: {cause}"
-        message = "; ".join(filter(None, (status.message, error)))
+        message = "; ".join(filter(None, (status.message, f"{self._config.name} {error}")))
         return msgspec.structs.replace(status, message=message)
 
     def _add_wait_advice(self, now: float, reply: ReplyT) -> ReplyT:

@@ -4,6 +4,7 @@ import os
 import socket
 import threading
 import time
+from collections.abc import Iterable
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import dataclass
@@ -44,6 +45,17 @@ def resolve_addresses(host: str) -> list[str]:
         entry.start_time, entry.lookup = start_time, lookup
     seconds = max(0.0, entry.start_time + REFRESH_WAIT_SECONDS - time.monotonic())
     return addresses if addresses and not wait([lookup], seconds).done else lookup.result()
+
+
+def describe_server_failure(hosts: Iterable[str]) -> str:
+    """Look hosts up without the cache. Return an empty string if a name server answers for each."""
+    for host in hosts:
+        try:
+            socket.getaddrinfo(host, None, socket.AF_UNSPEC, socket.SOCK_STREAM)
+        except OSError as error:
+            if error.errno == socket.EAI_AGAIN:  # A machine that is down may have no record.
+                return f"cannot resolve the name {host!r}, because no name server answers"
+    return ""
 
 
 def _run_lookup(host: str, entry: _Entry, lookup: Future[list[str]]) -> None:

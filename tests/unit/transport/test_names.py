@@ -6,9 +6,12 @@ import threading
 import time
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from stepmark.coordinator import node
+from stepmark.protocol.control import JobStatus
 from stepmark.reader.client import ControlClient
 from stepmark.transport import resolver
 from stepmark.transport.handshake import Credentials
@@ -84,3 +87,20 @@ def test_entry_names_the_machine_that_listens_there(
 ):
     name_server.records = {"entry.test": entry_address, "own.test": "127.0.1.1"}
     assert is_same_host(("entry.test", 1), ("own.test", 1), bind_host) == expected
+
+
+@pytest.mark.parametrize(
+    ("record", "is_named"),
+    [(socket.EAI_AGAIN, True), (socket.EAI_NONAME, False), ("127.0.0.1", False)],
+)
+def test_status_names_a_dead_name_server(name_server, monkeypatch, record, is_named):
+    resolver.resolve_addresses("a.test")
+    name_server.records["a.test"] = record
+    coordinator = node.CoordinatorNode.__new__(node.CoordinatorNode)
+    coordinator._machine, coordinator._config = Mock(), Mock()
+    coordinator._machine.get_status.return_value = JobStatus(state="recovering")
+    monkeypatch.setattr(node, "time", Mock(sleep=Mock(side_effect=InterruptedError)))
+    with pytest.raises(InterruptedError):
+        coordinator._check_name_server(["a.test"])
+    message = coordinator._create_status(0.0, False).message
+    assert ("'a.test', because no name server answers" in message) == is_named
