@@ -34,5 +34,7 @@ whatever a record refers to. `test_step_gets_the_original_object_of_another_clas
 **Failed attempt.** `_copy_value` copied every instance of the job's classes, as it copies a dataclass. The second epoch then had the original
 record, but `record in hard_examples`, for a set of the dataset's objects, became false without any fault. That is a worse wrong result.
 
-**Partial fix.** From version 6 of the input rules, an instance of the job's own class is copied if that class defines `__eq__`.
-**Test.** `test_step_gets_a_copy_of_an_object_only_if_it_compares_by_value`. **Cost.** One copy of its containers and arrays for each batch.
+**Failed attempt** (commit 32597694). An instance of the job's own class was copied if that class defined `__eq__`. The tester of the adapters,
+a model, ran three programs that 0.5.0 runs exactly. `record["label"] is YES` became false with exit 0. A record that delegates with `__getattr__`
+and a node of a linked graph both raised `RecursionError`. The change was undone, and
+`test_step_gets_the_original_object_although_it_compares_by_value` keeps it out.

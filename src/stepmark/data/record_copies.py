@@ -5,7 +5,6 @@ A dataset in memory would return the modified record in the next epoch, but not 
 
 import copy
 import dataclasses
-import functools
 from collections import UserDict
 from collections.abc import Callable
 from types import NoneType, SimpleNamespace
@@ -14,10 +13,8 @@ from typing import Any
 import numpy as np
 
 from stepmark.data.digests import compute_value_digest
-from stepmark.data.rules import get_rules_version
 from stepmark.encoding import is_library_instance
 from stepmark.errors import UsageError
-from stepmark.state.sources import is_installed_module
 
 _SCALAR_TYPES = frozenset(
     {NoneType, bool, int, float, str, bytes, *np.sctypeDict.values()} - {np.void}
@@ -80,7 +77,9 @@ def _copy_value(
         )
     elif is_library_instance(value, "torch", "Tensor"):
         result = value.clone()
-    elif hasattr(value, "__dict__") and _is_value_class(type(value)):
+    elif hasattr(value, "__dict__") and (
+        isinstance(value, SimpleNamespace) or dataclasses.is_dataclass(type(value))
+    ):
         result = copies[id(value)] = copy.copy(value)
         _copy_items(vars(result), copies, uncopied, is_kept)
     else:
@@ -88,18 +87,6 @@ def _copy_value(
     copies[id(value)] = result
     copies[-id(value)] = value  # A mapping may compute its items, whose ids must stay unique.
     return result
-
-
-def _is_value_class(cls: Any) -> bool:
-    """A copy cannot replace other objects, because a step may look them up by identity."""
-    if issubclass(cls, SimpleNamespace) or dataclasses.is_dataclass(cls):
-        return True
-    return cls.__eq__ is not object.__eq__ and _is_job_class(cls) and get_rules_version() >= 6
-
-
-@functools.lru_cache(maxsize=256)
-def _is_job_class(cls: type) -> bool:
-    return not any(is_installed_module(str(base.__module__)) for base in cls.__mro__[:-1])
 
 
 def _copy_items(

@@ -201,6 +201,35 @@ def test_change_outside_the_sample_is_refused_also_after_a_recovery(save_file, m
         Run(create_options(1), 6, recovery.snapshot).read_until(7)
 
 
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "mapping",
+        pytest.param(
+            "files",
+            marks=pytest.mark.xfail(
+                strict=True, raises=MismatchError, reason="written_named_file_is_refused"
+            ),
+        ),
+    ],
+)
+def test_step_may_write_to_a_file_outside_the_sample(save_file, monkeypatch, kind):
+    def create_options():
+        source = np.load(path, "r") if kind == "mapping" else [other, path, *[other] * 98]
+        return {"dataset": Records(IDS, source=source)}
+
+    def write_file(step):
+        change_time = path.stat().st_ctime_ns
+        while path.stat().st_ctime_ns == change_time:
+            np.load(path, "r+")[1500] = step
+
+    path = save_file(np.arange(200_000))
+    (other := path.with_name("other")).write_text("")
+    monkeypatch.setattr(record_variables, "MAX_MAPPED_BYTES", 64)
+    (run := Run(create_options())).read_until(5, write_file)
+    assert Run(create_options(), 5, run.snapshot).read_until(6)[0][0] == [10, 11]
+
+
 @pytest.mark.parametrize("file_count", [2, 12])
 def test_ranks_read_each_byte_once_and_within_their_budget(tmp_path, monkeypatch, file_count):
     paths, segments = [str(tmp_path / str(index)) for index in range(file_count)], []

@@ -177,15 +177,14 @@ def test_step_gets_the_original_object_of_another_class_in_each_epoch():
         assert increment_value(batch.records[0], None) == 1
 
 
-def test_step_gets_a_copy_of_an_object_only_if_it_compares_by_value():
+def test_step_gets_the_original_object_although_it_compares_by_value():
     class ComparableSample(Sample):
         def __eq__(self, other):
             return self.value == other.value
 
     rows = [(ComparableSample([0]), Sample([0]))]
-    for batch in Loader(GeneratedDataset(lambda ids: rows, record_count=1), 1, epochs=2):
-        assert increment_value(batch.records[0][0], None) == 1
-        assert batch.records[0][1] is rows[0][1]
+    (batch,) = Loader(GeneratedDataset(lambda ids: rows, record_count=1), 1, epochs=1)
+    assert list(map(id, batch.records[0])) == list(map(id, rows[0]))
 
 
 def test_step_writes_to_the_records_that_the_state_holds(monkeypatch):

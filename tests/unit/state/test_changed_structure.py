@@ -64,6 +64,28 @@ def remove_initial_layer(model, step):
         del model[-1]
 
 
+def repeat_initial_layers(model, step):
+    if step < 2:
+        model.append(model[step + 2])
+    elif step == 2:
+        model[-1] = model[1]
+    elif step == 3:
+        del model[-1]
+
+
+class SelfHooked(nn.Linear):
+    def __init__(self):
+        super().__init__(2, 2)
+        self.register_forward_hook(self.scale_output)
+
+    def scale_output(self, module, inputs, output):
+        return output * self.bias
+
+
+def add_layer_with_its_own_hook(model, step):
+    model.append(SelfHooked())
+
+
 @pytest.mark.parametrize(
     "change_model",
     [
@@ -75,6 +97,8 @@ def remove_initial_layer(model, step):
         wrap_initial_layers,
         remove_first_layer,
         remove_initial_layer,
+        repeat_initial_layers,
+        add_layer_with_its_own_hook,
     ],
 )
 def test_steps_may_add_and_remove_submodules(change_model, capsys):
@@ -213,6 +237,65 @@ def test_first_step_may_add_a_hook_for_the_second_time():
         return len(model._forward_hooks)
 
     assert LocalWorker(3, [1]).run_job(run_job) == 2
+
+
+def test_resume_is_refused_if_a_temporary_hook_has_suppressed_a_restored_one():
+    def run_job(worker):
+        model = nn.Linear(2, 2)
+        for step in worker.steps({"model": model}):
+            if step == 0:
+                model.register_forward_hook(double_output)
+            with model.register_forward_hook(double_output):
+                model(torch.ones(2))
+
+    with pytest.raises(MismatchError, match="added and removed the hook double_output"):
+        LocalWorker(3, [1]).run_job(run_job)
+
+
+def test_new_hook_does_not_take_the_id_of_one_on_an_added_submodule(monkeypatch):
+    def run_job(worker):
+        monkeypatch.setattr(torch.utils.hooks.RemovableHandle, "next_id", 0)
+        model = nn.Sequential()
+        for step in worker.steps({"model": model}):
+            if step == 0:
+                model.append(nn.Identity())
+            model[0].register_forward_hook(double_output)
+        return model(1)
+
+    check_job(run_job)
+
+
+class Configuration:
+    def __init__(self):
+        self.api_key, self.url = "dummy-" + "key", "db://user:dummy-" + "password@host"
+        self.factor = 1
+
+
+def test_added_submodule_stores_only_the_changed_fields_of_a_shared_object():
+    def run_job(worker):
+        model = nn.Sequential()
+        model.configuration = Configuration()
+        for _ in worker.steps({"model": model}):
+            model.append(nn.Identity())
+            model[-1].configuration = model.configuration
+            model[0].configuration.factor += 1
+        assert b"dummy-" not in bytes(worker.snapshot or b"")
+        assert all(layer.configuration is model.configuration for layer in model)
+        return vars(model.configuration)
+
+    check_job(run_job)
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="attached_state_module_cannot_resume")
+def test_step_may_attach_another_module_of_the_state():
+    def run_job(worker):
+        model, spare = nn.Sequential(), nn.Linear(2, 2)
+        for step in worker.steps({"model": model, "spare": spare}):
+            if step == 0:
+                model.append(spare)
+        return model[0] is spare
+
+    assert LocalWorker(3, [1]).run_job(run_job)
 
 
 def test_credentials_in_a_new_submodule_or_partial_are_not_stored(capsys):

@@ -73,16 +73,18 @@ class RecordVariables:
             for name, value in values.items()
         }
         self._files = _find_files(variables)
-        self._file_versions = {name: read_versions(paths) for name, paths in self._files.items()}
         self.digests |= self._sample_mappings() | {
             name: compute_files_digest(paths) for name, paths in self._files.items()
         }
         self._named_values = {n: variables[n.removesuffix(_FILES_SUFFIX)] for n in self._files}
-        self._named_values |= {
+        mapped_files = {
             name: array.filename
             for name, array in self.mapped.items()
             if array.nbytes > MAX_MAPPED_BYTES // len(self.mapped) and isinstance(array, np.memmap)
         }
+        self._named_values |= mapped_files
+        watched = self._files | {name: list_all_paths(path) for name, path in mapped_files.items()}
+        self._file_versions = {n: (paths, read_versions(paths)) for n, paths in watched.items()}
         table_digests: dict[int, int] = {}  # By id: the splits of a dataset share one table.
         for name, table in _find_tables(variables).items():
             if name not in values and not is_declared(name, reader.process_local):
@@ -126,7 +128,7 @@ class RecordVariables:
         """The loop may write to a file that the dataset maps or names."""
         names = [n for n, digest in self._sample_mappings().items() if digest != self.digests[n]]
         names += [
-            n for n, old in self._file_versions.items() if read_versions(self._files[n]) != old
+            n for n, (paths, old) in self._file_versions.items() if read_versions(paths) != old
         ]
         return names
 

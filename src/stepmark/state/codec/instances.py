@@ -38,7 +38,7 @@ from stepmark.state.sources import is_installed_module
 INSTANCE_KINDS = {"instance", "value", "iterator", "global", "enum", "reference", "unsaved"}
 INSTANCE_KINDS |= {"constant"}
 DTYPE_PREFIX = "dtype "
-PARTIAL_NAME = "functools:partial"
+PARTIAL_NAME, METHOD_NAME = "functools:partial", "types:MethodType"
 _VALUE_CLASSES: dict[str, Any] = {
     cls.__name__: cls
     for cls in (range, slice, fractions.Fraction, decimal.Decimal, pathlib.PosixPath)
@@ -118,7 +118,7 @@ def build_instance(
     if kind == "value" and UnsavedValue not in map(type, items):
         if name == PARTIAL_NAME:
             return functools.partial(items[0], *items[1], **items[2])
-        return _VALUE_CLASSES[name](*items)
+        return (types.MethodType if name == METHOD_NAME else _VALUE_CLASSES[name])(*items)
     if kind == "iterator":
         iterator = iter(items[0])
         iterator.__setstate__(items[1])

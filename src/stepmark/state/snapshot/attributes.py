@@ -16,7 +16,7 @@ from stepmark.state.snapshot.fingerprints import Baseline, FindPath, Fingerprint
 from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scalar, list_reachable
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.owners import Owner
-from stepmark.state.snapshot.paths import SUBMODULES, join_attribute_path
+from stepmark.state.snapshot.paths import ATTRIBUTES, SUBMODULES, join_attribute_path
 from stepmark.state.variables.clock_readings import is_clock_reading, is_later_reading
 from stepmark.state.variables.exemptions import AttributeHolder, is_exempt_class, is_output_file
 
@@ -97,6 +97,14 @@ class AttributeTracker:
         graph.select_fields = None  # The reference cycle would keep rebound arrays alive.
         for function in self._functions:
             graph.add_reference(function)
+
+    def select_shared_fields(
+        self, graph: Graph, instance: object, fields: dict[str, Any]
+    ) -> dict[str, Any]:
+        """An added submodule may reach the object of an initial attribute before its table does."""
+        if ATTRIBUTES not in (origin := self._find_path(instance) or ""):
+            return fields
+        return self._select_changed(origin, fields, self._create_reader(graph), graph)
 
     def read_ids_and_digests(
         self, graph: Graph, names: Container[str] | None = None

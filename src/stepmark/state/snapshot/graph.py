@@ -6,6 +6,7 @@ import itertools
 import sys
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from types import MethodType
 from typing import Any, cast
 
 import numpy as np
@@ -81,6 +82,7 @@ class Graph:
         self.list_deleted_names: Callable[[Any, Fields], list[str]] = lambda *_: []
         self.find_equal_function: Callable[[Any], Any] = lambda value: value
         self.find_submodule_changes: Callable[[Any], Any] = lambda _: None
+        self.select_shared_fields: Callable[[Graph, Any, Fields], Fields] = lambda _, __, f: f
         self.select_fields: Callable[[Any, Fields], Fields] | None = None
         self._mode, self._may_pack, self._is_released = mode, may_pack, is_released
         self._is_target = mode in ("target", "initial")
@@ -313,6 +315,9 @@ class Graph:
         is_in_estimator = is_in_estimator and self._mode != "snapshot"  # Digests are stored.
         if is_in_estimator or not (is_instance or cls in (list, *containers.MAPPINGS.values())):
             raise UnsupportedValueError("the value contains itself")
+        return self._append_cycle(ancestor)
+
+    def _append_cycle(self, ancestor: Any) -> tuple[int]:
         self._cycles.setdefault(id(ancestor), []).append(node := Composite("cycle", []))
         return self._append_node(node, None)
 
@@ -324,7 +329,7 @@ class Graph:
         if identity in self._added_fields:
             return self._add_submodule(value)
         if reference := self._added_references.get(identity, self.opaque_references.get(identity)):
-            return reference
+            return self._append_cycle(value) if reference is _IN_PROGRESS else reference
         if self._mode == "snapshot" and not self.is_initial(value):
             if (equal := self.find_equal_function(value)) is not value:
                 return self.add_reference(equal)
@@ -355,11 +360,15 @@ class Graph:
                 return None
             parts = [value.func, value.args, value.keywords]
             return self._describe_container("value", (), parts, instances.PARTIAL_NAME)
+        if type(value) is MethodType and id(value.__self__) in self._added_references:
+            parts = [value.__func__, value.__self__]
+            return self._describe_container("value", (), parts, instances.METHOD_NAME)
         if type(value) is containers.find_class("torch.utils.hooks:RemovableHandle"):
             members = (member for owner in self.owners for member in owner.members.values())
             if arguments := split_handle(value, members):
                 module, *others = arguments
-                reference = self._added_references.get(id(module)) or self.add_reference(module)
+                reference = self._added_references.get(id(module), _IN_PROGRESS)
+                reference = self.add_reference(module) if reference is _IN_PROGRESS else reference
                 return Composite("hook handle", [reference, *others])
         return None
 
@@ -373,6 +382,7 @@ class Graph:
             if has_unsaved_credential(self, key, value)
         }
         self.classes[name] = type(module)
+        self._added_references[id(module)] = _IN_PROGRESS
         node = self._describe_container("instance", fields, fields.values(), name)
         self._added_references[id(module)] = reference = self._append_node(node, module)
         return reference
@@ -385,10 +395,11 @@ class Graph:
         if None in fields.values():
             return []  # The restore reports the difference.
         self._added_fields |= fields
-        outer = self._owner_ids, self._owner_packages
+        outer = self._owner_ids, self._owner_packages, self.select_fields
+        self.select_fields = functools.partial(self.select_shared_fields, self)
         self._enter_owner(owner)
         item = self._add_value(children)
-        self._owner_ids, self._owner_packages = outer
+        self._owner_ids, self._owner_packages, self.select_fields = outer
         return [item]
 
     def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:

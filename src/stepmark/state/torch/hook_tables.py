@@ -6,11 +6,12 @@ object of the state. A resume cannot restore other hooks, so its first step must
 
 import sys
 import weakref
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Hashable, Iterable
 from types import FunctionType, MethodType
 from typing import Any
 
+from stepmark.errors import MismatchError
 from stepmark.state.codec.function_keys import compute_function_key
 from stepmark.state.snapshot.format import HookEntry
 from stepmark.state.torch.callables import is_on_demand_hook
@@ -32,9 +33,13 @@ class _RestoredHook:
 
     def __init__(self, table: dict[int, Any], hook_id: int, hook: Any) -> None:
         self.table, self.hook_id, self.hook = table, hook_id, hook
+        self.was_skipped = False
 
     def __call__(self, *arguments: Any) -> Any:
-        return None if self.is_replaced() else self.hook(*arguments)
+        if self.is_replaced():
+            self.was_skipped = True
+            return None
+        return self.hook(*arguments)
 
     def is_replaced(self) -> bool:
         return any(hook == self.hook for hook in self.table.values())
@@ -122,6 +127,12 @@ class HookTables:
                         "again, which replaces the restored one. If the module should have both, "
                         "the result differs from that of a job without this resume",
                         file=sys.stderr,
+                    )
+                elif restored.was_skipped:
+                    raise MismatchError(
+                        "the first step has added and removed the hook "
+                        f"{restored.hook.__qualname__}, which an earlier step has also added. The "
+                        "resume applied only one of them; use two functions"
                     )
                 else:
                     restored.table[restored.hook_id] = restored.hook
@@ -215,6 +226,13 @@ def _get_handle_class() -> Any:
 def _reserve_id(hook_id: int) -> None:
     handle_class = _get_handle_class()
     handle_class.next_id = max(handle_class.next_id, hook_id + 1)
+
+
+def reserve_hook_ids(module: Any) -> None:
+    """Keep a new hook from overwriting one that was restored as a field of `module`."""
+    for name, table in vars(module).items():
+        if name.endswith("_hooks") and type(table) is OrderedDict:
+            _reserve_id(max((key for key in table if type(key) is int), default=-1))
 
 
 def _count_handles(objects: Iterable[Any]) -> Counter[int]:

@@ -8,6 +8,8 @@ from typing import Any, NamedTuple
 
 import torch
 
+from stepmark.state.torch.hook_tables import reserve_hook_ids
+
 Children = list[tuple[Any, dict[str, Any]]]
 """Each initial module that has other children now, with those children by key."""
 
@@ -26,12 +28,12 @@ class InitialSubmodules:
             find_path(module): (name, type(module), self._list_child_origins(module))
             for name, module in root.named_modules()
         }
-        self._names = {name for name, _ in root.named_modules()}
+        self._edges = _list_edges(dict(root.named_modules()))
 
     def find_changes(self, root: torch.nn.Module) -> SubmoduleChanges | None:
-        """Return None if the names are unchanged, or if a restore could not repeat the changes."""
+        """Return None if the layout is unchanged, or if a restore could not repeat the changes."""
         modules = dict(root.named_modules())
-        if modules.keys() == self._names or None in self._by_origin:
+        if _list_edges(modules) == self._edges or None in self._by_origin:
             return None
         changes = SubmoduleChanges({}, [], [])
         for name, module in modules.items():
@@ -54,6 +56,16 @@ class InitialSubmodules:
         ]
 
 
+def _list_edges(modules: dict[str, Any]) -> list[tuple[str, str, str | None]]:
+    """Return the parent's name, the key and the child's name. A repeated child has only one."""
+    names = {id(module): name for name, module in modules.items()}
+    return [
+        (name, key, names.get(id(child)))
+        for name, module in modules.items()
+        for key, child in module._modules.items()
+    ]
+
+
 def read_fields(module: torch.nn.Module) -> dict[str, Any] | None:
     """Return None for a module that cannot be pickled, such as a parametrized one."""
     try:
@@ -72,3 +84,4 @@ def attach_children(root: torch.nn.Module, children: Children) -> None:
     for module in reversed(list(root.modules())):
         if id(module) not in initial_ids:
             module.__setstate__(dict(vars(module)))  # type: ignore[no-untyped-call]
+            reserve_hook_ids(module)
