@@ -9,6 +9,9 @@ Deferring the recording with `Reducer._reset_state` failed, because that keeps t
 
 **Left.** The additional reduction would change the state of a communication hook, so that combination gets a `UsageError`.
 
+**Considered, not built.** A restore of the hook's state after that reduction would miss whatever else the hook changes, and
+[that gives wrong results](ddp_hook_runs_once_more.md). A new reducer that gets the hook after its first pass would have to reproduce the old one's buckets and views.
+
 **Test.** `test_ddp_with_a_static_graph_resumes_under_no_sync` in `tests/unit/state/test_library_objects.py`. The script holds.
 
 **Cost.** One reduction and one copy of the gradients in such a resume.

@@ -14,6 +14,10 @@ epoch continues the pass's.
 sampler's `epoch` leaves the pass counter of Accelerate's wrapper unsaved. A generator that exists at the first batch may be one that the job
 assigns after `worker.steps`, and a resume would replace the reproduced one with it. Release 0.3.0 reseeded such a generator.
 
+**Second attempt.** Under input rules 6, a generator that replaces a listed one counted as a late one. The test's replaced generator passed. Resumes of eight kinds of
+sampler with six kinds of step were then compared in one process. Most refusals became exact resumes, but two of five became wrong results if `set_epoch` alternates
+between two lasting generators and a step draws from one through an alias. A sampler that replaces its generator in `__iter__` got new refusals. It was undone.
+
 **Test.** `test_step_may_use_a_generator_that_the_sampler_has_created` in `tests/cluster/pytorch/test_loader_epochs.py`. The tests after it show the rest.
 
 **Cost.** Two more swaps of that generator's state for each batch.

@@ -11,6 +11,7 @@ pass, if nothing else reads it. A new process then gets the same value. Any othe
 showed that Python 3.11 missed the assignment `os.environ.update(KEY=...)`, which now counts too.
 
 **Left.** A computed default is still named. It may differ in a later step, and then a resume would lose the first one silently.
+A new job is refused for it even without the unexecuted assignment. The check sees the same single write for `os.getcwd()` and for `str(step)`, whose refusal is needed.
 
 **Test.** `test_constant_default_is_not_named_if_its_assignment_never_runs` and the two tests after it in
 `tests/unit/state/test_hidden_progress.py`. The last is expected to fail.

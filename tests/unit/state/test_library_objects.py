@@ -347,6 +347,39 @@ def test_change_that_a_resume_refuses_is_reported_once_at_the_snapshot(capsys):
     assert LocalWorker(4, [9]).run_job(train) == [False, False, True, False]
 
 
+@pytest.mark.parametrize(
+    "is_global",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="ddp_hook_runs_once_more"
+            ),
+        ),
+    ],
+)
+def test_ddp_with_a_static_graph_and_a_random_hook_resumes_under_no_sync(process_group, is_global):
+    def create_job():
+        model = create_wrapper(nn.Linear(1, 1), static_graph=True)
+        generator = None if is_global else torch.Generator().manual_seed(0)
+
+        def add_noise(_state, bucket):
+            noise = torch.randn(bucket.buffer().shape, generator=generator)
+            (future := torch.futures.Future()).set_result(bucket.buffer() + noise)
+            return future
+
+        def run_step(step):
+            model.require_backward_grad_sync = step % 2 == 0
+            model(torch.ones(1)).backward()
+            return model.module.bias.grad.item()
+
+        model.register_comm_hook(None, add_noise)
+        return [model, generator], run_step
+
+    check_resume(create_job)
+
+
 @pytest.mark.xfail(strict=True, raises=UsageError, reason="ddp_static_graph_cannot_resume")
 def test_ddp_with_a_static_graph_and_a_hook_state_resumes_under_no_sync(process_group):
     def count_bucket(counts, bucket):

@@ -14,6 +14,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils._pytree import tree_leaves
 
 from stepmark.errors import UsageError
+from stepmark.state.codec.generators import get_global_states, set_global_states
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
 _fixed_wrappers: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -84,6 +85,7 @@ def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -
         wrapper.reducer.prepare_for_forward()
         wrapper.reducer.prepare_for_backward([])
         queue_callback(restore_gradients)  # It follows DDP's own callback.
+        queue_callback(partial(set_global_states, get_global_states()))  # The hook may draw.
 
     def restore_gradients() -> None:
         for parameter, gradient in gradients.items():
