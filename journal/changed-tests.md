@@ -969,3 +969,9 @@ Another model, which had changed none of them, compared each with its earlier fo
 
 `test_peak_counts_the_pages_that_forked_children_share_once` measured the children as the peak's excess over the used bytes, which now include them.
 `test_peak_and_use_count_the_pages_that_forked_children_share_once` requires that excess after their exit, with the same tolerance, and also the growth of both figures while they run.
+Another model read it: it is stricter.
+
+## A local snapshot before a scheduled checkpoint
+
+`test_only_an_upload_makes_the_job_skip_a_scheduled_checkpoint` took its snapshot one step before the checkpoint, where no local one is taken any more.
+It takes it a step earlier. Another model read it: the wait and the skipped checkpoint have the same assertions.
