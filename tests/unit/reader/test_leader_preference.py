@@ -201,3 +201,17 @@ def test_command_obeys_its_timeout_while_the_leader_is_silent(start_coordinator,
     ):
         monkeypatch.setattr(job, "get_status", lambda _commands: Job.get_status(job))
         stop_job.__wrapped__(job, timeout=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=job_module.UnreachableError, reason="a known issue")
+def test_first_request_waits_for_a_lone_leader_within_its_failure_timeout(
+    start_coordinator, monkeypatch
+):
+    def create_client(*arguments, **options):
+        """All timeouts are a hundredth of the real ones."""
+        options["failure_timeout"] /= 100
+        return client.ControlClient(*arguments, client.TIMEOUT_SECONDS / 100, **options)
+
+    monkeypatch.setattr(job_module, "ControlClient", create_client)
+    with open_job(start_coordinator(replace(LEADER, failure_timeout=6.0), 3.0)) as job:
+        assert job.get_status().is_leader
