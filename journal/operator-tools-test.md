@@ -19,10 +19,7 @@ A false find: the first proxy dropped a request's body but delivered the reply, 
 
 ## Leads
 
-- In 2 of 12 pauses of an export, its successor exited 0 and then had a file with another checksum. That fits the [listed limit](destination-claims.md#limit), but no trace confirms it.
-  By reading, a pause inside the claim's renewal is enough, because the late renewal undoes the revocation.
-- By reading, a write of `record` that arrives after a later `archive --overwrite` would name deleted objects.
-- By reading, `export`, `output` and `archive` with `--archive` read a rolled-back step without a warning, and the new archive lacks the note.
+- In 2 of 12 pauses of an export, its successor exited 0 and then had a file with another checksum. That fits the [listed limit](destination-claims.md#limit), and a bug that [a later test](network-test.md) found.
 - By reading, an existing `before-upgrade` prevents a new backup if the operator has copied its files back and run the earlier release again.
-- An `--archive` that is not valid UTF-8 ends `run` with a traceback. `status --json` and `logs --json` leave U+0080 to U+009F unescaped.
+- `status --json` and `logs --json` leave U+0080 to U+009F unescaped.
 - Not tried: unusual host names, and Python 3.14 or later, whose `Path.exists` hides the read errors that the undo must see.

@@ -17,7 +17,7 @@ from stepmark.parts.external_directory import check_local_destination
 from stepmark.protocol.config import EVENT_LOG_NAME
 from stepmark.protocol.control import JobStatus
 from stepmark.reader.archive import ArchiveJob
-from stepmark.reader.job import Job
+from stepmark.reader.job import FAILOVER_SECONDS, Job, UnreachableError
 from stepmark.reader.metrics import iterate_job_metrics
 from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, iterate_commits
 from stepmark.reader.retention import keep_readable
@@ -101,11 +101,13 @@ def _open_writer(
     return metric_files.JsonLinesWriter(stream)
 
 
-def _get_known_status(job: Job) -> JobStatus:
+def _get_known_status(job: Job, wait_seconds: float = SCRAPE_WAIT_SECONDS) -> JobStatus:
     """A standby knows only the state. A wait for a leader could outlast the scrape's timeout."""
-    job.deadline = time.monotonic() + SCRAPE_WAIT_SECONDS
+    job.deadline = time.monotonic() + wait_seconds
     status = job.get_status()
     is_known = status.is_leader or job.local_dir or isinstance(job, ArchiveJob)
+    if status.hears_leader and not is_known and status.state == "starting":  # Its own state.
+        raise UnreachableError(f"the job's leader has not answered within {wait_seconds:g} s")
     return status if is_known else JobStatus(state=status.state)
 
 
@@ -121,7 +123,7 @@ def _serve_prometheus(job: Job, run_dir: Path | None, port: int | None, bind: st
             return _get_known_status(current)
 
     if port is None:
-        status = _get_known_status(job)
+        status = _get_known_status(job, FAILOVER_SECONDS)
         sys.stdout.buffer.write(generate_latest(create_registry(lambda: status)))
         return
     try:

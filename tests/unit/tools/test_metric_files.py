@@ -10,6 +10,7 @@ from stepmark.cli.metrics import _serve_prometheus
 from stepmark.monitoring.metric_files import CsvWriter, TensorBoardWriter
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.metric_records import MetricRecord
+from stepmark.reader.job import UnreachableError
 
 
 def create_rows(rank, step_count, names=("loss",)):
@@ -33,6 +34,13 @@ def test_running_tensorboard_discards_rolled_back_points(tmp_path):
     TensorBoardWriter(tmp_path).write_rows(create_rows(0, 10))
     steps = [[event.step for event in run.Reload().Tensors("loss")] for run in runs]
     assert steps == [list(range(10)), []]
+
+
+def test_prometheus_does_not_take_the_state_of_a_slow_leaders_standby():
+    status = JobStatus(state="starting", hears_leader=True)
+    job = SimpleNamespace(get_status=lambda: status, local_dir=None)
+    with pytest.raises(UnreachableError, match="leader has not answered"):
+        _serve_prometheus(job, None, None, "")
 
 
 @pytest.mark.parametrize("generation", [0, 3])
