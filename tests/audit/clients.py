@@ -14,6 +14,7 @@ import xxhash
 from stepmark import StepmarkError
 from stepmark.parts.archive import OBJECT_DIRECTORY, open_archive
 from stepmark.reader.archive import ArchiveJob
+from stepmark.reader.history import History
 from stepmark.reader.state import read_rank_state
 from tests.audit.history import read_clock
 from tests.audit.job import describe_state
@@ -146,10 +147,12 @@ class Clients:
 
         def read_reply(job):
             state = job.get_status().state
-            checkpoints = {c.step: c for c in job.get_view().record.checkpoints}
+            record = job.get_view().record
+            checkpoints = {c.step: c for c in record.checkpoints}
             step = fields["step"] = choose_step(list(checkpoints))
             reply = describe_state(read_rank_state(job, rank, step))
-            output = b"".join(job.iterate_output(rank, checkpoints[step].parts[rank].output_size))
+            size = checkpoints[step].parts[rank].output_size
+            output = b"".join(job.iterate_output(rank, size, history=History(record, step)))
             return reply | {
                 "state": state,
                 "output_digest": xxhash.xxh3_64_hexdigest(output),

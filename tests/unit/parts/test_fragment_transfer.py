@@ -3,9 +3,10 @@ import itertools
 import random
 import re
 import socket
-import time
+import threading
 from contextlib import closing, contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import ANY
 
 import pytest
@@ -160,19 +161,26 @@ def test_slow_holder_is_read_only_if_no_other_has_a_fragment(storage, monkeypatc
     stored, source = storage.upload_object(DATA, storage.holders[:4], 2), storage.create_source()
     for path in storage.list_paths(stored)[2 : 2 + lost_count]:
         path.unlink()
-    open_fragment, opened = source.open, []
+    open_fragment, opened, clock = source.open, [], threading.local()
+    # Each thread's clock advances only in the slow read, so that load makes no other one slow.
+    thread_time = SimpleNamespace(monotonic=lambda: getattr(clock, "now", 0.0))
+    monkeypatch.setattr(download_module, "time", thread_time)
 
     @contextmanager
     def open_slowly(fragment, node_id):
         opened.append(fragment.number)
+        is_slow = opened.count(0) == 1 and fragment.number == 0
         with open_fragment(fragment, node_id) as (header, read_into):
-            is_slow = opened.count(0) == 1 and fragment.number == 0
-            yield header, lambda buffer: (time.sleep(0.05 * is_slow), read_into(buffer))
+
+            def read_slowly(buffer):
+                clock.now = thread_time.monotonic() + 0.05 * is_slow
+                read_into(buffer)
+
+            yield header, read_slowly
 
     source.open = open_slowly
     assert download_and_hash(source, stored) == hash_prefix(len(DATA))
-    assert 2 in opened
-    assert lost_count == 0 or opened.count(0) == 2
+    assert sorted(opened) == ([0, 0, 1, 2, 3] if lost_count else [0, 1, 2])
 
 
 def test_reader_reports_a_corrupt_fragment_to_its_holder(storage):

@@ -1,8 +1,10 @@
 """Real FragmentServers on loopback ports, without a coordinator."""
 
 import itertools
+import os
 import socket
 import threading
+import weakref
 from contextlib import suppress
 
 from stepmark.parts.blocks import BlockView, combine_digests
@@ -63,7 +65,11 @@ class Server:
         server = FragmentServer(
             config, self.store, manifests, self.machine, threading.Lock(), print
         )
-        self.verifier = server.verifier
+        self.verifier = verifier = server.verifier
+        # These threads end only with their process, and would keep the server and its descriptors.
+        verifier.scrub_periodically = verifier.retry_unreadable_periodically = lambda: None
+        for descriptor in (config.gate.memory, config.gate.event):
+            weakref.finalize(verifier, os.close, descriptor)
         server.start(self.listener)
 
     def close(self):
