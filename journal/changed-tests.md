@@ -975,3 +975,16 @@ Another model read it: it is stricter.
 
 `test_only_an_upload_makes_the_job_skip_a_scheduled_checkpoint` took its snapshot one step before the checkpoint, where no local one is taken any more.
 It takes it a step earlier. Another model read it: the wait and the skipped checkpoint have the same assertions.
+
+## The second reading of the datasets' and adapters' tests
+
+Another model, which had not changed them, read the rows under [Datasets](#datasets) and the other changes to the tests of the input and the adapters.
+
+| Test | Verdict |
+|---|---|
+| `test_fingerprint_equals_that_of_release_0_2_0` | Weaker: no digest was pinned for a new job. **Tightened:** only its tar cases use version 5, and `test_fingerprint_of_a_tar_file_is_that_of_rules_version_6` pins the new ones. |
+| `test_read_of_a_shared_dataset_may_exceed_the_lock_timeout` | Right, because a wait with a timeout is no deadlock. But no test then required the refusal of a wait on a condition. **Added:** `test_read_that_awaits_an_event_of_the_other_loader_is_refused`. |
+| `test_slow_read_that_waits_for_its_own_thread_has_no_timeout` | As strict, with the test above. It is now the bug's own trigger. |
+| `test_job_may_write_a_file_again_within_the_timestamp_resolution` | Sound. No wait can change a constant timestamp, and whole seconds still give equal ones without the fix. |
+| `test_steps_may_add_and_remove_submodules`, and the job `lightning_early_stop.py` | Stricter: each has a harder model and compares one more result. |
+| `test_step_gets_a_copy_of_an_object_only_if_it_compares_by_value` | Replaced by its opposite, because [that fix was undone](bugs/transform_mutates_dataset_rows.md). |

@@ -53,7 +53,20 @@ def test_fingerprint_equals_that_of_release_0_2_0(
 ):
     monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 5000 if "tar" in suffix else 50)
     set_chunk_bytes(monkeypatch, chunk_bytes)
-    monkeypatch.setenv("STEPMARK_RULES_VERSION", "5")  # Version 6 omits the headers of tar files.
+    if "tar" in suffix:  # Version 6 omits the headers of tar files.
+        monkeypatch.setenv("STEPMARK_RULES_VERSION", "5")
+    assert write_dataset(tmp_path, suffix, [100, 0, 31]).get_fingerprint().endswith(digest)
+
+
+@pytest.mark.parametrize("chunk_bytes", [7, 2**20])
+@pytest.mark.parametrize(
+    ("suffix", "digest"), [("tar", "d150a49127a3d027"), ("tar.gz", "4f87d51953e7e577")]
+)
+def test_fingerprint_of_a_tar_file_is_that_of_rules_version_6(
+    tmp_path, monkeypatch, suffix, digest, chunk_bytes
+):
+    monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 5000)
+    set_chunk_bytes(monkeypatch, chunk_bytes)
     assert write_dataset(tmp_path, suffix, [100, 0, 31]).get_fingerprint().endswith(digest)
 
 

@@ -16,6 +16,7 @@ from stepmark.data import (
     MixedDataset,
     PackedDataset,
     generated,
+    lock_waits,
 )
 from stepmark.errors import UsageError
 from tests.unit.data.support import open_loader, write_jsonl_shards
@@ -174,6 +175,32 @@ def test_slow_read_that_waits_for_its_own_thread_has_no_timeout(monkeypatch):
         executor.submit(list, iterate_records(dataset, 4))
         assert is_reading.wait(60)
         assert list(iterate_records(dataset, 2)) == [[0, 1]]
+
+
+def test_read_that_awaits_an_event_of_the_other_loader_is_refused(monkeypatch):
+    monkeypatch.setattr(generated, "_LOCK_TIMEOUT_SECONDS", 0.1)
+    # The threads of pytest and of earlier tests would count as ones that may set the event.
+    earlier_threads, list_threads = set(threading.enumerate()), threading.enumerate
+    monkeypatch.setattr(threading, "enumerate", lambda: [*{*list_threads()} - earlier_threads])
+    monkeypatch.setattr(lock_waits, "_list_task_ids", set)
+    is_reading, is_released = threading.Event(), threading.Event()
+
+    def read_records(ids):
+        is_reading.set()
+        is_released.wait()
+        return ids.tolist()
+
+    dataset = GeneratedDataset(read_records, record_count=8)
+    (timer := threading.Timer(60, is_released.set)).start()
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(list, iterate_records(dataset, 4))
+        try:
+            assert is_reading.wait(60)
+            with pytest.raises(UsageError, match="create a dataset for each loader"):
+                list(iterate_records(dataset, 2))
+        finally:
+            is_released.set()
+            timer.cancel()
 
 
 def iterate_records(dataset, batch_size, max_steps=1):
