@@ -988,3 +988,15 @@ Another model, which had not changed them, read the rows under [Datasets](#datas
 | `test_job_may_write_a_file_again_within_the_timestamp_resolution` | Sound. No wait can change a constant timestamp, and whole seconds still give equal ones without the fix. |
 | `test_steps_may_add_and_remove_submodules`, and the job `lightning_early_stop.py` | Stricter: each has a harder model and compares one more result. |
 | `test_step_gets_a_copy_of_an_object_only_if_it_compares_by_value` | Replaced by its opposite, because [that fix was undone](bugs/transform_mutates_dataset_rows.md). |
+
+
+## A second reading of the tests of repairs, uploads and storage
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+|---|---|
+| `test_repair_task_learns_the_address_of_a_holder_that_returns` | As strict. `tasks` is now a copy, so the test polls it. It holds the same task, and both assertions are unchanged. No other test keeps that view. |
+| `test_fragment_store.py`, `test_upload_pacing.py`, `test_awaited_upload.py`, `test_fragment_repair_scenarios.py`, `test_admission.py`, `test_prestart.py` | As strict. They only gained tests or follow a moved name. |
+| The expected failures of accepted losses, new jobs and copies of a running job | As strict. Only their marks were removed. |
+| `test_short_repair_keeps_its_agent_if_all_links_are_slow` | New, and weaker than its name: the leader sees the simulated object's few bytes, and not the 5 MB on the links. `test_slow_rewrites.py` now covers real sizes. |

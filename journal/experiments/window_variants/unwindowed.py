@@ -44,7 +44,9 @@ class ObjectSender(current.ObjectSender):
         self._groups += (_StreamGroup([stream]) for stream in separate)
         self._start_time = max(time.monotonic(), self._gating.due_time if self._gating else 0.0)
 
-    def send_fragments(self, slow_stream_seconds: float | None, spare_count: int) -> bytes | None:
+    def send_fragments(
+        self, limit: current.SlowStreamLimit | None, spare_count: int
+    ) -> bytes | None:
         """Return the digest of the object as it was read. At most one slow stream is dropped.
 
         Return None once more than spare_count streams have failed, as the code is then too wide.
@@ -68,10 +70,8 @@ class ObjectSender(current.ObjectSender):
                     if (delay := min(delay, 0.0 if is_free else seconds)) <= 0:
                         self._send_round(group, is_free)
                         break
-                if slow_stream_seconds and current.drop_slow_stream(
-                    self._streams, slow_stream_seconds
-                ):
-                    slow_stream_seconds = None
+                if limit and current.drop_slow_stream(self._streams, limit.blocked_seconds):
+                    limit = None
         if self._gating:
             self._gating.due_time = self._get_due_time(self._code.share_size)
         return self._copy.hasher.compute_digest()

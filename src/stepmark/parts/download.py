@@ -1,6 +1,5 @@
 """Reads an object from its fragments, in parallel, and verifies it."""
 
-import itertools
 import mmap
 import time
 import zlib
@@ -25,6 +24,8 @@ SLOW_READ_SECONDS = 1.0
 SLOW_READ_FACTOR = 3
 MIN_BYTES_PER_SECOND = 2e6
 """Of a whole download. It gives a read its limit until half of the others have finished."""
+MIN_REMAINING_FACTOR = 3
+"""All links may be that slow, so the read's rest must also take so many times its duration."""
 
 
 class _SlowReadError(Exception):
@@ -145,19 +146,27 @@ def _read_required_fragments(
     errors: dict[int, BaseException] = {}
 
     def read(number: int) -> list[memoryview]:
-        start_time, chunk_counts = time.monotonic(), itertools.count(1)
+        start_time = chunk_time = time.monotonic()
+        read_bytes = -READ_BYTES
 
         def begin_chunk() -> None:
+            nonlocal chunk_time, read_bytes
             workspace.count_access(READ_BYTES)
             if number in postponed:
                 return
+            previous_time, chunk_time = chunk_time, time.monotonic()
+            read_bytes += READ_BYTES
             if 2 * len(durations) < stored.data_count:
-                size = next(chunk_counts) * READ_BYTES * stored.data_count
+                remaining_count = (code.share_size - read_bytes) / READ_BYTES
+                remaining_seconds = remaining_count * (chunk_time - previous_time)
+                if remaining_seconds < MIN_REMAINING_FACTOR * (chunk_time - start_time):
+                    return
+                size = (read_bytes + READ_BYTES) * stored.data_count
                 limit = SLOW_READ_SECONDS + size / MIN_BYTES_PER_SECOND
             else:
                 limit = SLOW_READ_SECONDS + SLOW_READ_FACTOR * max(durations)
             has_alternative = any(is_reachable[n] and n not in postponed for n in unread[:])
-            if has_alternative and time.monotonic() - start_time > limit:
+            if has_alternative and chunk_time - start_time > limit:
                 raise _SlowReadError
 
         if code.is_parity(number):

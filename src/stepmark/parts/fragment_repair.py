@@ -20,8 +20,9 @@ from stepmark.parts.download import (
     iterate_fragment,
 )
 from stepmark.parts.fragment_source import FragmentSource
+from stepmark.parts.slow_targets import SlowTargets
 from stepmark.parts.transfer import Transfer
-from stepmark.parts.upload import SlowTargetRule, Uploader
+from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import FragmentReplacement
 from stepmark.quorum.record import StoredObject
 
@@ -45,13 +46,16 @@ def replace_fragments(
     A target that is much slower than that read gives way to the next one.
     """
     targets, holders = list(replacement.targets), dict[int, int]()
-    avoided_ids: list[int] = []
+    avoided_ids, slow_targets = list[int](), SlowTargets()
     parity_count = len(stored.holders) - stored.data_count
     estimate_rebuild = cache(lambda: _estimate_rebuild_seconds(source, stored, replacement))
 
-    def create_slow_rule(read_seconds: float) -> SlowTargetRule:
-        seconds = SLOW_READ_SECONDS + SLOW_READ_FACTOR * read_seconds
-        return SlowTargetRule(seconds, len(replacement.numbers) - len(holders))
+    def upload_fragments(
+        code: ErasureCode, stored: StoredObject, numbers: list[int], read_seconds: float
+    ) -> dict[int, int]:
+        slow_targets.blocked_seconds = SLOW_READ_SECONDS + SLOW_READ_FACTOR * read_seconds
+        slow_targets.node_count = len(replacement.numbers) - len(holders)
+        return uploader.upload_fragments(code, stored, numbers, targets, transfer, slow_targets)
 
     for number in replacement.numbers if replacement.may_copy else ():
         size = _get_fragment_size(stored, number)
@@ -61,14 +65,13 @@ def replace_fragments(
         if digest is None:
             avoided_ids.append(stored.holders[number])
             break
-        rule = create_slow_rule(time.monotonic() - start_time)
         copy, code = replace(stored, digest=digest), ErasureCode(view, 1, parity_count)
-        holders |= uploader.upload_fragments(code, copy, [number], targets, transfer, rule)
+        holders |= upload_fragments(code, copy, [number], time.monotonic() - start_time)
     if numbers := [number for number in replacement.numbers if number not in holders]:
         start_time = time.monotonic()
         code = ErasureCode(download_object(avoided_ids), stored.data_count, parity_count)
-        rule = create_slow_rule((time.monotonic() - start_time) * len(numbers) / stored.data_count)
-        holders |= uploader.upload_fragments(code, stored, numbers, targets, transfer, rule)
+        read_seconds = (time.monotonic() - start_time) * len(numbers) / stored.data_count
+        holders |= upload_fragments(code, stored, numbers, read_seconds)
     return stored.replace_holders(holders)
 
 

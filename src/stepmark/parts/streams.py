@@ -6,6 +6,7 @@ import time
 from collections.abc import Generator, Iterable
 from contextlib import closing
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -34,6 +35,17 @@ _Reply = Accepted | Credit | UploadProgress
 _REPLY_DECODER: msgspec.msgpack.Decoder[_Reply | Refusal] = msgspec.msgpack.Decoder(
     _Reply | Refusal
 )
+
+
+class SlowStreamError(TimeoutError):
+    """The holder made progress, but too slowly."""
+
+
+class SlowStreamLimit(NamedTuple):
+    blocked_seconds: float
+    min_stream_count: int = 2
+    remaining_seconds: float = 0.0
+    """No stream is dropped if the upload is expected to end within this time."""
 
 
 @dataclass(eq=False)
@@ -99,27 +111,26 @@ class ObjectSender:
         """In each share, of the next stripe."""
         self._start_time = time.monotonic()
 
-    def send_fragments(
-        self,
-        slow_stream_seconds: float | None,
-        spare_count: int,
-        may_drop_only_stream: bool = False,
-    ) -> bytes | None:
+    def send_fragments(self, limit: SlowStreamLimit | None, spare_count: int) -> bytes | None:
         """Return the digest of the object as it was read. At most one slow stream is dropped.
 
         Return None once more than spare_count streams have failed, as the code is then too wide.
         """
-        min_count = 1 if may_drop_only_stream else 2
         with closing(self._iterate_rounds()) as rounds:
             for _ in rounds:
                 self._transfer.check_cancelled()
                 if sum(stream.error is not None for stream in self._streams) > spare_count:
                     return None
-                if slow_stream_seconds and drop_slow_stream(
-                    self._streams, slow_stream_seconds, min_count
-                ):
-                    slow_stream_seconds = None
+                if limit and self._drop_slow_stream(limit):
+                    limit = None
         return self._copy.hasher.compute_digest()
+
+    def _drop_slow_stream(self, limit: SlowStreamLimit) -> bool:
+        slowest = max(self._streams, key=lambda s: s.blocked_seconds * bool(s.connection))
+        remaining_bytes = max(0, self._code.share_size - slowest.sent_bytes)
+        if slowest.blocked_seconds * remaining_bytes < limit.remaining_seconds * slowest.sent_bytes:
+            return False
+        return drop_slow_stream(self._streams, limit.blocked_seconds, limit.min_stream_count)
 
     def _iterate_rounds(self) -> Generator[None, None, None]:
         """Yield before each round, and at least every CANCELLATION_SECONDS."""
@@ -170,6 +181,6 @@ def drop_slow_stream(streams: Iterable[Stream], seconds: float, min_count: int =
     if active[-1].blocked_seconds < seconds + 10 * others:
         return False
     active[-1].close_with_error(
-        TimeoutError(f"blocked the upload for {active[-1].blocked_seconds:.1f} s")
+        SlowStreamError(f"blocked the upload for {active[-1].blocked_seconds:.1f} s")
     )
     return True

@@ -6,7 +6,6 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
-from typing import NamedTuple
 
 import msgspec
 
@@ -16,7 +15,14 @@ from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.gated_sender import GatedSender
 from stepmark.parts.messages import FragmentEnd, RefusedError, WriteFragment
-from stepmark.parts.streams import ROUND_BYTES, ObjectSender, Stream
+from stepmark.parts.slow_targets import SlowTargets
+from stepmark.parts.streams import (
+    ROUND_BYTES,
+    ObjectSender,
+    SlowStreamError,
+    SlowStreamLimit,
+    Stream,
+)
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.config import JobConfig
@@ -30,14 +36,6 @@ AVOID_SECONDS = 60.0
 RESERVED_HOLDER_COUNT = 3
 MIN_NARROWED_DATA_COUNT = 16
 """Down to it, an awaited upload narrows its code to keep holders in reserve for slow ones."""
-
-
-class SlowTargetRule(NamedTuple):
-    """When a repair leaves a target, whose stream may have no other to be compared with."""
-
-    blocked_seconds: float
-    node_count: int
-    """The targets that it still needs. Only one beyond these is left."""
 
 
 class _ConnectTimeoutError(TimeoutError):
@@ -99,7 +97,7 @@ class Uploader:
         numbers: Sequence[int],
         nodes: list[Holder],
         transfer: Transfer,
-        slow_rule: SlowTargetRule,
+        slow_targets: SlowTargets,
     ) -> dict[int, int]:
         """Store only these fragments, and return their holders by number. Raises as upload_object.
 
@@ -108,9 +106,10 @@ class Uploader:
         failed_streams: list[Stream] = []
         now = time.monotonic()
         nodes.sort(key=lambda node: self._avoid_until.get(node.node_id, 0.0) > now)
+        nodes.sort(key=slow_targets.get_write_seconds)
         placement = Placement(tuple(nodes), code.parity_count)
         holders = len(nodes) >= len(numbers) and self._place_fragments(
-            code, stored, numbers, placement, nodes, failed_streams, transfer, slow_rule
+            code, stored, numbers, placement, nodes, failed_streams, transfer, slow_targets
         )
         if not holders:
             errors = "; ".join(f"{stream.holder.name}: {stream.error}" for stream in failed_streams)
@@ -138,7 +137,7 @@ class Uploader:
         nodes: list[Holder],
         failed_streams: list[Stream],
         transfer: Transfer,
-        slow_rule: SlowTargetRule | None = None,
+        slow_targets: SlowTargets | None = None,
     ) -> tuple[int, ...] | None:
         """Return the holders, or None if the code is too wide. Removes failed nodes from nodes."""
         width = len(numbers)
@@ -147,9 +146,7 @@ class Uploader:
         chosen = sorted(nodes[:width], key=lambda node: node.node_id == placement.local_node_id)
         streams = [Stream(number, holder) for number, holder in zip(numbers, chosen, strict=True)]
         while streams:
-            may_drop_node = len(nodes) > (
-                slow_rule.node_count if slow_rule else code.parity_count + 1
-            )
+            may_drop_node = len(nodes) > code.parity_count + 1
             spares = [node for node in nodes if node not in chosen]
             if transfer.is_awaited and code.share_size >= MIN_SHARE_BYTES:
                 results = self._send_awaited_fragments(
@@ -161,16 +158,10 @@ class Uploader:
                 streams, chosen = results, [holders.get(node, node) for node in chosen]
                 spares = [node for node in nodes if node not in chosen]
             else:
-                self._send_fragments(
-                    code,
-                    stored,
-                    streams,
-                    may_drop_node,
-                    len(spares),
-                    placement,
-                    transfer,
-                    slow_rule,
-                )
+                limit = SlowStreamLimit(self._timeout) if may_drop_node else None
+                if slow_targets:
+                    limit = slow_targets.choose_limit(nodes, spares)
+                self._send_fragments(code, stored, streams, limit, len(spares), placement, transfer)
             failed = [stream for stream in streams if stream.error]
             for stream in failed:
                 nodes.remove(stream.holder)
@@ -180,10 +171,21 @@ class Uploader:
                     raise TransferError(f"{stream.holder.name}: {stream.error}")
                 if reason == "write_failed" or isinstance(stream.error, TimeoutError):
                     self._avoid_until[stream.holder.node_id] = time.monotonic() + AVOID_SECONDS
-            if _count_timeouts(failed) and _count_timeouts(failed_streams) > width / 3:
+            ignored = (
+                (_ConnectTimeoutError, SlowStreamError) if slow_targets else (_ConnectTimeoutError,)
+            )
+            if (
+                _count_timeouts(failed, ignored)
+                and _count_timeouts(failed_streams, ignored) > width / 3
+            ):
                 self._timeout = self._double_timeout(self._timeout)
             if len(spares) < len(failed):
                 return None
+            for stream in failed:
+                if slow_targets and isinstance(stream.error, SlowStreamError):
+                    slow_targets.add_stream(stream, code.get_fragment_size(stream.number))
+                    nodes.append(stream.holder)
+                    spares.sort(key=slow_targets.get_write_seconds)
             streams = [Stream(s.number, spare) for s, spare in zip(failed, spares, strict=False)]
             for stream in streams:
                 chosen[numbers.index(stream.number)] = stream.holder
@@ -194,11 +196,10 @@ class Uploader:
         code: ErasureCode,
         stored: StoredObject,
         streams: list[Stream],
-        may_drop_node: bool,
+        limit: SlowStreamLimit | None,
         spare_count: int,
         placement: Placement,
         transfer: Transfer,
-        slow_rule: SlowTargetRule | None,
     ) -> None:
         is_gated = transfer.gating is not None and code.share_size > ROUND_BYTES
         transfer.planned_bytes += sum(code.get_fragment_size(stream.number) for stream in streams)
@@ -212,12 +213,7 @@ class Uploader:
             with ThreadPoolExecutor(len(streams)) as executor:
                 list(executor.map(open_stream, streams))
             sender = (GatedSender if is_gated else ObjectSender)(code, streams, transfer)
-            seconds = slow_rule.blocked_seconds if slow_rule else self._timeout
-            digest = sender.send_fragments(
-                seconds if may_drop_node else None,
-                spare_count,
-                may_drop_only_stream=bool(slow_rule),
-            )
+            digest = sender.send_fragments(limit, spare_count)
             if digest is None:
                 return
             if digest != stored.digest:
@@ -352,6 +348,6 @@ def _replace_candidates(placement: Placement, excluded_ids: set[int]) -> list[Ho
     return nodes
 
 
-def _count_timeouts(streams: list[Stream]) -> int:
+def _count_timeouts(streams: list[Stream], ignored_types: tuple[type[OSError], ...]) -> int:
     errors = (stream.error for stream in streams if isinstance(stream.error, TimeoutError))
-    return sum(not isinstance(error, _ConnectTimeoutError) for error in errors)
+    return sum(not isinstance(error, ignored_types) for error in errors)

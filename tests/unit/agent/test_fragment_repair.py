@@ -3,6 +3,7 @@
 import random
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from stepmark.agent.transfers import Transfers
 from stepmark.parts import download, fragment_repair
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.coding import compute_share_size
+from stepmark.parts.streams import Stream
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import AgentDirective, FragmentReplacement, Placement, Rewrite
 from stepmark.protocol.config import JobConfig
@@ -118,6 +120,24 @@ def test_slow_target_gives_way_to_the_next_one(storage, monkeypatch, may_copy):
     assert run_repair(storage, stored, (1,), may_copy)[0].stored.holders[1] in (8, 9)
 
 
+@pytest.mark.parametrize("may_copy", [False, True])
+def test_repair_returns_to_an_earlier_target_from_a_slower_one(storage, monkeypatch, may_copy):
+    """The writer's link delays all targets, and the last one is 100 times slower."""
+    monkeypatch.setattr(fragment_repair, "SLOW_READ_FACTOR", 0)
+    stored, files = store_object(storage, 16 << 20)
+    send_ranges, node_ids = Stream.send_ranges, []
+
+    def send_slowly(stream, ranges):
+        node_ids.append(stream.holder.node_id)
+        stream.blocked_seconds += 100.0 if stream.holder.node_id == 9 else 1.1
+        return send_ranges(stream, ranges)
+
+    monkeypatch.setattr(Stream, "send_ranges", send_slowly)
+    result, _ = run_repair(storage, stored, (1,), may_copy)
+    assert result.stored.holders[1] in (7, 8) and node_ids.count(9) == 1
+    assert read_fragments(storage, result.stored)[1] == files[1]
+
+
 def test_fragment_of_a_slow_holder_is_rebuilt_and_not_copied(storage, monkeypatch):
     stored, files = store_object(storage, 24 << 20)
     iterate_fragment = fragment_repair.iterate_fragment
@@ -150,6 +170,26 @@ def test_download_of_a_copied_object_leaves_a_slow_holder(storage, monkeypatch):
     view = BlockView(memoryview(bytearray(SIZE)))
     download.download_object(storage.create_source(), stored, view, Transfer(JOB_ID))
     assert finished_numbers in ([1], [2])
+
+
+def test_download_keeps_its_holder_if_all_copies_are_almost_fast_enough(storage, monkeypatch):
+    """Each MiB takes 0.7 s on a simulated clock, which exceeds the limit after 9 of 16 MiB."""
+    stored, numbers = storage.upload_object(bytes(16 << 20), storage.holders[:3], 2), []
+    iterate_fragment, clock = download.iterate_fragment, SimpleNamespace(seconds=0.0)
+
+    def iterate_slowly(source, stored, number, ranges, transfer, begin_chunk):
+        def begin_and_wait():
+            begin_chunk()
+            clock.seconds += 0.7
+
+        numbers.append(number)
+        return iterate_fragment(source, stored, number, ranges, transfer, begin_and_wait)
+
+    monkeypatch.setattr(download, "iterate_fragment", iterate_slowly)
+    monkeypatch.setattr(download, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    view = BlockView(memoryview(bytearray(stored.size)))
+    download.download_object(storage.create_source(), stored, view, Transfer(JOB_ID))
+    assert numbers == [0]
 
 
 def test_fragment_goes_to_the_next_target_if_one_is_down(storage):

@@ -8,6 +8,7 @@ stores only the missing fragments, under the old key. The tasks follow repair_pl
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import chain, takewhile
 from typing import NamedTuple
 
@@ -24,6 +25,7 @@ from stepmark.coordinator.checkpoint.repair_plan import (
     create_repair_plan,
 )
 from stepmark.coordinator.checkpoint.replacement import plan_replacement
+from stepmark.coordinator.checkpoint.task_rate import TaskRate
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.spares import LARGE_JOB_RANKS
 from stepmark.coordinator.tasks import TaskScheduler
@@ -43,10 +45,6 @@ WASTED_TRANSFER_LIMIT = 3
 """After this many tasks of one object have moved bytes and failed, its bytes are no progress."""
 LOST_REPLACEMENT_LIMIT = 2
 """After this many replacements without a commit, an object is stored again as a whole."""
-SLOW_TASK_SECONDS, SLOW_TASK_FACTOR = 5.0, 10
-"""During a notice, an older task that is so many times slower than the fastest goes elsewhere."""
-SLOW_BYTES_PER_SECOND, SLOW_READ_SECONDS = 2e6, 20.0
-"""Without a faster one, so does a task below this rate whose read alone would take this long."""
 MIN_BACKLOG_COUNT = 16
 """With more waiting repairs, an agent does not wait for the commit of a small object."""
 MAX_DETACHED_COUNT, MAX_DETACHED_BYTES = 256, 4 << 20
@@ -99,11 +97,14 @@ class _Task:
     def source_key(self) -> ObjectKey:
         return self.rewrite.sources[0].key
 
-    def estimate_read_bytes(self) -> float:
+    @cached_property
+    def rate(self) -> TaskRate:
         source, replacement = self.rewrite.sources[0], self.rewrite.replacement
-        if replacement and replacement.may_copy:
-            return source.size * len(replacement.numbers) / source.data_count
-        return sum(self.rewrite.sizes)
+        size = sum(self.rewrite.sizes)
+        count = len(replacement.numbers if replacement else source.holders)
+        write_bytes = size * count / source.data_count
+        read_bytes = write_bytes if replacement and replacement.may_copy else size
+        return TaskRate(self.start_time, read_bytes, write_bytes)
 
     @property
     def kept_holders(self) -> set[int]:
@@ -480,13 +481,12 @@ class Rewrites:
         for process_id, task in self.tasks.items():
             repair, seconds = self.plan.repairs.get(task.source_key), now - task.start_time
             report = self._context.registry.find_agent(process_id)
-            if not (repair and report) or task.stored or seconds < SLOW_TASK_SECONDS:
+            if not (repair and report) or task.stored:
                 continue
             is_urgent = repair.redundancy <= 0 and repair.priority <= limits.start_priority
             moved_bytes = report.rewrite_progress if task.has_advanced else 0
-            min_rate = min(SLOW_BYTES_PER_SECOND, task.estimate_read_bytes() / SLOW_READ_SECONDS)
-            min_rate = max(min_rate, self._best_bytes_per_second / SLOW_TASK_FACTOR)
-            is_slow = moved_bytes < min_rate * seconds
+            task.rate.add_sample(now, moved_bytes)
+            is_slow = task.rate.is_slow(self._best_bytes_per_second)
             if not (is_urgent and is_slow) or task.source_key in self._moved_keys:
                 continue
             if free_count is None:
@@ -528,7 +528,7 @@ class Rewrites:
             if is_widening and stored.data_count <= task.rewrite.sources[0].data_count:
                 return "too few storage nodes have room for a wider code"
             task.stored = stored
-            rate = task.estimate_read_bytes() / max(now - task.start_time, 0.1)
+            rate = task.rate.compute_final_rate(now)
             self._best_bytes_per_second = max(self._best_bytes_per_second, rate)
             self._successful_agents.add(process_id)
             task.confirmation = HolderConfirmation(
