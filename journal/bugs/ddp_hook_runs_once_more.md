@@ -1,5 +1,3 @@
-Status: open for a hook that changes anything other than the global generators.
-
 # A resume under `no_sync` ran the communication hook of a static graph once more
 
 **Found by** a fixer, a model, while it examined [the refusal of hooks with a state](ddp_static_graph_cannot_resume.md).
@@ -9,11 +7,11 @@ finished with a bias of 0.0627 instead of 0.0960. The replay check noticed nothi
 
 **Cause.** The additional reduction of the first backward pass calls the hook, which drew from the global generator.
 
-**Fix, in part.** The global generators are reset after that reduction. That job now ends with 0.0960.
+**Attempt.** A reset of the global generators after that reduction fixed this job, but not a hook with a private generator or a counter.
 
-**Left.** A hook may change a counter or generator through its closure or a global. PyTorch can neither remove nor skip a registered hook.
-A hook that adds noise sends more than zeros, so the replay check refuses its resume.
+**Fix.** PyTorch can neither remove nor skip a hook, so `init_process_group` has each later one wrapped, and the wrapper skips it in that reduction.
+Two ranks then resumed exactly with PowerSGD, and with a hook that draws from both kinds of generator, with and without `gradient_as_bucket_view`.
 
-**Test.** `test_ddp_with_a_static_graph_and_a_random_hook_resumes_under_no_sync`, whose case with a private generator is expected to fail.
+**Test.** `test_ddp_with_a_static_graph_and_a_random_hook_resumes_under_no_sync` and the test after it.
 
-**Cost.** One copy of the generators' states in such a resume.
+**Cost.** One Python call for each bucket of a model with a hook, and a replacement of PyTorch's private `_register_comm_hook`.

@@ -80,6 +80,7 @@ def test_hooks_that_transformers_installs_on_demand_are_installed_again():
 def process_group():
     """Rank 0 of three, with collectives that leave their tensors unchanged."""
     module = pytest.importorskip("stepmark.integrations.torch.process_group")
+    pytest.importorskip("stepmark.state.torch.ddp_hooks").install_hook_wrapper()
 
     def submit(_collective, result, *_details):
         future = torch.futures.Future()
@@ -347,18 +348,7 @@ def test_change_that_a_resume_refuses_is_reported_once_at_the_snapshot(capsys):
     assert LocalWorker(4, [9]).run_job(train) == [False, False, True, False]
 
 
-@pytest.mark.parametrize(
-    "is_global",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="ddp_hook_runs_once_more"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_global", [True, False])
 def test_ddp_with_a_static_graph_and_a_random_hook_resumes_under_no_sync(process_group, is_global):
     def create_job():
         model = create_wrapper(nn.Linear(1, 1), static_graph=True)
@@ -380,7 +370,6 @@ def test_ddp_with_a_static_graph_and_a_random_hook_resumes_under_no_sync(process
     check_resume(create_job)
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="ddp_static_graph_cannot_resume")
 def test_ddp_with_a_static_graph_and_a_hook_state_resumes_under_no_sync(process_group):
     def count_bucket(counts, bucket):
         counts[0] += 1

@@ -11,6 +11,7 @@ from stepmark.errors import UsageError
 from stepmark.integrations.torch.collective_thread import CollectiveThread
 from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
 from stepmark.state.torch.attributes import register_wrapper
+from stepmark.state.torch.ddp_hooks import install_hook_wrapper
 from stepmark.worker.rank_variables import set_rank
 from stepmark.worker.worker import Worker, get_startup
 
@@ -45,6 +46,7 @@ def init_process_group(worker: Worker) -> None:
         return FencedProcessGroup(range(worker.world_size), get_rank, create_thread)
 
     register_module_module_registration_hook(register_wrapper)
+    install_hook_wrapper()
     dist.Backend.register_backend(BACKEND_NAME, create_group, extended_api=True, devices=["cpu"])
     # PyTorch requires a store, but nothing is exchanged through it.
     dist.init_process_group(

@@ -14,7 +14,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils._pytree import tree_leaves
 
 from stepmark.errors import UsageError
-from stepmark.state.codec.generators import get_global_states, set_global_states
+from stepmark.state.torch.ddp_hooks import find_skippable_hook
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
 _fixed_wrappers: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -66,18 +66,23 @@ def replay_usage(owner: Any) -> None:
 def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -> None:
     """A static graph's first backward pass in a process reduces, even under `no_sync`.
 
-    A resumed job may begin there, so that reduction gets zeros in place of the gradients.
+    A resumed job may begin there, so that reduction gets zeros in place of the gradients, and
+    skips the communication hook.
     """
+    if hook := find_skippable_hook(wrapper):
+        hook.is_skipped = False  # An exception may have ended the previous pass.
     if wrapper.require_backward_grad_sync or wrapper._static_graph_delay_allreduce_enqueued:
         return
     queue_callback = torch.autograd.Variable._execution_engine.queue_callback
     gradients: dict[Any, torch.Tensor | None] = {}
 
     def hide_gradients() -> None:
-        if get_hook_state(wrapper) is not None:  # The additional reduction would change it.
+        if hook:
+            hook.is_skipped = True
+        elif get_hook_state(wrapper) is not None:  # The additional reduction would change it.
             raise UsageError(
                 "DDP with static_graph=True and a communication hook that has a state cannot begin "
-                "or resume under no_sync; pass static_graph=False"
+                "or resume under no_sync; use Stepmark's init_process_group"
             )
         for parameter in wrapper.parameters():
             gradients[parameter] = gradient = parameter.grad
@@ -85,9 +90,10 @@ def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -
         wrapper.reducer.prepare_for_forward()
         wrapper.reducer.prepare_for_backward([])
         queue_callback(restore_gradients)  # It follows DDP's own callback.
-        queue_callback(partial(set_global_states, get_global_states()))  # The hook may draw.
 
     def restore_gradients() -> None:
+        if hook:
+            hook.is_skipped = False
         for parameter, gradient in gradients.items():
             parameter.grad = gradient
 
