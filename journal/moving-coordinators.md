@@ -72,6 +72,7 @@ lost too, they ran after 2.2 T, and five had started.
 ## Limits
 
 - A machine that was away while every machine that it knows was replaced cannot find the job, unless `--join` has a DNS name.
+  It has no live address to call. The leader would have to keep calling every former address, which may have a new owner, and the machine may have another one.
 - Empty first hosts that are cut off from the job for T / 2 after their start still create a second one. It fails once it hears the first.
 - A DNS name that has only one address until the job is created looks like a single host.
 - With `--coordinators 1`, a drain of the leader's machine may restart the ranks twice: once for its rank, and once for the handover.
