@@ -298,6 +298,30 @@ def test_step_may_attach_another_module_of_the_state():
     assert LocalWorker(3, [1]).run_job(run_job)
 
 
+def test_added_submodule_stores_no_credential_of_a_new_nested_object(capsys):
+    def run_job(worker):
+        model = nn.Sequential()
+        for _ in worker.steps({"model": model}):
+            model.append(nn.Identity())
+            model[-1].clients = [Configuration()]
+
+    (worker := LocalWorker(2, [9])).run_job(run_job)
+    assert b"dummy-key" not in bytes(worker.snapshot)
+    assert "api_key" in capsys.readouterr().err
+
+
+def test_copy_of_a_module_in_the_first_step_gets_the_restored_hook_itself():
+    def run_job(worker):
+        model = nn.Sequential(nn.Identity())
+        for step in worker.steps({"model": model}):
+            if step == 0:
+                model[0].register_forward_hook(double_output)
+            model.append(copy.deepcopy(model[0]))
+        return model(1)
+
+    check_job(run_job, step_count=3)
+
+
 def test_credentials_in_a_new_submodule_or_partial_are_not_stored(capsys):
     def run_job(worker):
         model = nn.Sequential()

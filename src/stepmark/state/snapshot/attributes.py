@@ -98,11 +98,14 @@ class AttributeTracker:
         for function in self._functions:
             graph.add_reference(function)
 
-    def select_shared_fields(
+    def select_added_fields(
         self, graph: Graph, instance: object, fields: dict[str, Any]
     ) -> dict[str, Any]:
-        """An added submodule may reach the object of an initial attribute before its table does."""
-        if ATTRIBUTES not in (origin := self._find_path(instance) or ""):
+        """Select those of an added submodule, or of an object that it reaches before any table."""
+        if (origin := self._find_path(instance)) is None:
+            names = [name for name, v in fields.items() if has_unsaved_credential(graph, name, v)]
+            return fields | {name: UnsavedValue(name, "credential") for name in names}
+        if ATTRIBUTES not in origin:
             return fields
         return self._select_changed(origin, fields, self._create_reader(graph), graph)
 

@@ -82,7 +82,7 @@ class Graph:
         self.list_deleted_names: Callable[[Any, Fields], list[str]] = lambda *_: []
         self.find_equal_function: Callable[[Any], Any] = lambda value: value
         self.find_submodule_changes: Callable[[Any], Any] = lambda _: None
-        self.select_shared_fields: Callable[[Graph, Any, Fields], Fields] = lambda _, __, f: f
+        self.select_added_fields: Callable[[Graph, Any, Fields], Fields] = lambda _, __, f: f
         self.select_fields: Callable[[Any, Fields], Fields] | None = None
         self._mode, self._may_pack, self._is_released = mode, may_pack, is_released
         self._is_target = mode in ("target", "initial")
@@ -373,14 +373,8 @@ class Graph:
         return None
 
     def _add_submodule(self, module: Any) -> tuple[int]:
-        from stepmark.state.snapshot.credentials import has_unsaved_credential
-
-        fields, name = self._added_fields.pop(id(module)), instances.get_class_name(type(module))
-        fields = fields | {
-            key: UnsavedValue(key, "credential")
-            for key, value in fields.items()
-            if has_unsaved_credential(self, key, value)
-        }
+        fields = self.select_added_fields(self, module, self._added_fields.pop(id(module)))
+        name = instances.get_class_name(type(module))
         self.classes[name] = type(module)
         self._added_references[id(module)] = _IN_PROGRESS
         node = self._describe_container("instance", fields, fields.values(), name)
@@ -396,7 +390,7 @@ class Graph:
             return []  # The restore reports the difference.
         self._added_fields |= fields
         outer = self._owner_ids, self._owner_packages, self.select_fields
-        self.select_fields = functools.partial(self.select_shared_fields, self)
+        self.select_fields = functools.partial(self.select_added_fields, self)
         self._enter_owner(owner)
         item = self._add_value(children)
         self._owner_ids, self._owner_packages, self.select_fields = outer

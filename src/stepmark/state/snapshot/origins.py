@@ -173,7 +173,7 @@ class Origins:
         graph.is_initial = lambda value: self.find_path(value) is not None
         graph.list_deleted_names = self.attributes.list_deleted_names
         graph.find_submodule_changes = self.find_submodule_changes
-        graph.select_shared_fields = self.attributes.select_shared_fields
+        graph.select_added_fields = self.attributes.select_added_fields
         graph.find_equal_function = self._find_equal_function
         return graph
 

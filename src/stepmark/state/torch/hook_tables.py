@@ -4,12 +4,13 @@ A hook must equal an initial one of that module, or be a named function of the j
 object of the state. A resume cannot restore other hooks, so its first step must add them again.
 """
 
+import operator
 import sys
 import weakref
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Hashable, Iterable
 from types import FunctionType, MethodType
-from typing import Any
+from typing import Any, SupportsIndex
 
 from stepmark.errors import MismatchError
 from stepmark.state.codec.function_keys import compute_function_key
@@ -40,6 +41,12 @@ class _RestoredHook:
             self.was_skipped = True
             return None
         return self.hook(*arguments)
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        """A copy or a pickle of the module gets the hook itself."""
+        if self.is_replaced():
+            return super().__reduce_ex__(protocol)
+        return operator.getitem, ((self.hook,), 0)
 
     def is_replaced(self) -> bool:
         return any(hook == self.hook for hook in self.table.values())
