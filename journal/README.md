@@ -179,6 +179,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [operator-tools-test.md](operator-tools-test.md) | Archives, imports, exports and upgrades under faults |
 | [coordinator-changes-test.md](coordinator-changes-test.md) | Notices, losses, formats and memory limits after the last fixes of the coordinator |
 | [state-changes-test.md](state-changes-test.md) | A test of the changes to the state and the worker, and the cost of trial restores |
+| [adapter-changes-test.md](adapter-changes-test.md) | A test of the changes to the input, the adapters and the saving of modules |
 | [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
 | [open-wrong-results.md](open-wrong-results.md) | Why each known wrong result stays open, with its expected failure |
