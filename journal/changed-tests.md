@@ -930,6 +930,7 @@ Another model, which had not changed them, read these tests, and those of the wa
 ## Two files for a claim
 
 A test of `tests/unit/tools/test_weights_export.py` requires that two exports delete only their claims. Each claim now has two files, so it expects four names.
+Another model read it: every deleted name must still be a claim's.
 
 ## The launcher's watchdog
 
@@ -1000,3 +1001,8 @@ A model that wrote none of these changes read them.
 | `test_fragment_store.py`, `test_upload_pacing.py`, `test_awaited_upload.py`, `test_fragment_repair_scenarios.py`, `test_admission.py`, `test_prestart.py` | As strict. They only gained tests or follow a moved name. |
 | The expected failures of accepted losses, new jobs and copies of a running job | As strict. Only their marks were removed. |
 | `test_short_repair_keeps_its_agent_if_all_links_are_slow` | New, and weaker than its name: the leader sees the simulated object's few bytes, and not the 5 MB on the links. `test_slow_rewrites.py` now covers real sizes. |
+
+## Records that compare by value
+
+The test of their copy went with that fix, which was undone. `test_step_gets_the_original_object_although_it_compares_by_value` pins the earlier behaviour.
+Another model read it: no test of the last landing has changed, and the expected failure for such records remains.
