@@ -114,7 +114,7 @@ behaviour is gone. Files that only gained tests or follow a renamed interface ar
 
 In two full runs on Python 3.14, `test_background_copy` found a copy not deferred. The cause is unknown: 48 runs of
 the file and 3,903 tracked heap arrays did not reproduce it. A retry of the setup's dry run was added and then removed,
-because it could hide the cause.
+because it could hide the cause. [It was page migration](flaky-tests.md#test_background_copy-on-python-314).
 
 ## After 0.2.0
 
@@ -242,7 +242,7 @@ Two later changes had no second reader. The audit's `crash` probe observes `hand
 ## After `9dac637`
 
 Read up to `9016f87` by another model, which wrote only the last change in each of the first two rows. *Narrower* means equal assertions, but
-an order of events that the test no longer meets. [leads.md](bugs/leads.md#windows-that-tests-avoid) lists those orders.
+an order of events that the test no longer meets. [flaky-tests.md](flaky-tests.md#orders-of-events-that-tests-waited-out) lists those orders.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -1006,3 +1006,20 @@ A model that wrote none of these changes read them.
 
 The test of their copy went with that fix, which was undone. `test_step_gets_the_original_object_although_it_compares_by_value` pins the earlier behaviour.
 Another model read it: no test of the last landing has changed, and the expected failure for such records remains.
+
+## Second reading of the lost variable and the stored Trainer job
+
+A model that wrote neither change has read both.
+
+| Change | Verdict |
+|---|---|
+| The audit's `lose_variable` accepts a failed job in place of its requested checkpoint | The old fault was wrong: a scheduled commit ends the job too, and no request can then succeed. The new one was looser, because any failure counted, and with `--keep-serving` no refused launch follows that would name the cause. **Tightened:** the status must name the variable. Seed 910,000 passes. |
+| `test_stored_job_resumes_to_the_same_bits` skips the Trainer with a `transformers` that the adapter refuses | Strict: no such job can run there, and with a supported version every case runs. **Tightened:** it also skipped supported versions with a fourth part, such as 5.27.0.post1. |
+
+That model [changed three tests](flaky-tests.md) itself, which nobody else has read:
+
+| Test | Change |
+|---|---|
+| The audit's `read_archive` | It names the step whose output it reads, as `export` does. The check is unchanged. |
+| `test_slow_holder_is_read_only_if_no_other_has_a_fragment` | A clock for each thread replaces the sleeps. It asserts the exact fragments that are opened. |
+| `FragmentCluster` | Its servers run no periodic checks, which no test awaited, and close their gates. |

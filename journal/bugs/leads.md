@@ -1,31 +1,24 @@
 # Leads without a reproduction
 
 Testers and the authors of the fixes, all models, noticed these. Most come from reading the code.
-[listed-leads.md](../listed-leads.md) has the results of those that have since been run.
-
-## Windows that tests avoid
-
-These orders of events are possible in the product. The tests [wait them out](acceptance_test_races.md), so none covers them.
-
-- A stop that arrives before every agent has reported its rank's restore takes no checkpoint, although a rank may have run steps.
-- After SIGTERM to all machines, the leader's launcher may exit without waiting for the others, if its own drain arrives after the job's end.
-- One lost machine may be counted twice: if its agent outlives its leader, the new leader gives it a rank. That was seen in 3 of 26 overloaded runs.
+[listed-leads.md](../listed-leads.md) and [flaky-tests.md](../flaky-tests.md) have the results of those that have since been run.
 
 ## Storage and voters
 
-- A partial first write during `--create` may exclude a node.
 - Unreadable marks are lost at a node's restart, until the next read or scrub. An unserved job exits with its repairs pending.
 - A leader that is deposed during a read could make `verify` report retired objects as lost. A leftover coordinator of an ended launch could answer `stop`
   with its outcome, if the command reaches no other. Neither was run.
 - Broken links count toward no limit of failures. A rank whose uploads always fail is named, but not moved.
 - These were read again and not run. They cost time or accuracy of reports: a disk that reads slowly delays every read-back; a gated upload below
   0.25 MB/s is aborted once; a `drain` that aborts a milestone repeats its interval; a spinning rank is found after 10 minutes; a failure can repeat the trial
-  restore; a machine that dies with the leader is charged no failure. One `export --join` that timed out was never explained.
+  restore.
 
 ## Processes and stops
 
 - Seen without a script: a command that starts during a disk error can print `Input/output error` without a path.
-- Seen once each: on overloaded cores, a `torch.distributed` job ran no step for 133 s after a cut link. A cut-off leader still ran 40 s after `stop`.
+- Seen once: on overloaded cores, a `torch.distributed` job ran no step for 133 s after a cut link.
+- Run once: with `--keep-serving`, a launcher was paused from before a `stop` until all others had exited after SIGTERM. It exited 75 and kept its data, but said
+  `no checkpoint could be committed after SIGTERM`, although the stop had committed one.
 - In a model of the assignment, 4 of 4,152 clusters with a cut link and a spare that always fails found no working one in 24 recoveries.
   Before [the fix of such links](torch_link_not_avoided.md) they needed 9 or 10.
 - With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.
@@ -34,10 +27,8 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## Archives and exports
 
-- Seen without a script: two concurrent `archive` commands without `--overwrite` can both fail, because they share temporary names.
 - By reading: with `--accept-lost-output`, a reader that is cut off from the leader may report retired objects as gaps. A repeated
   `archive --overwrite` fails on a bucket that forbids deletion, after it has written its record.
-- The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.
 - A killed `export` or `archive` command leaves an incomplete multipart upload.
 - A job of 0.2.0 whose archive lags may run without any copy. `--overwrite` may fail on SMB.
 
@@ -48,14 +39,11 @@ These orders of events are possible in the product. The tests [wait them out](ac
 - Tar members in hidden directories are records. They are in WebDataset's own reader too (run once), so the manual now says so.
 - Not reproduced: a wrapper that copies `batch.records` ahead, in a generator's deque or local or through a thread's queue. The
   check of variables named the buffer in all three, and refused the recovery. Listing it in `process_local` would skip records.
-- By reading: a scheduler that repeats `--allow-change dataset` accepts a second change. Its command equals that of a user who
-  intends one, so a fix needs an option that names the accepted fingerprint.
 - A `drain` ends a job that has an undeclared variable.
 - By reading: a byte that changes before the agent digests a snapshot is committed, like one in the live state. An earlier digest
   only moves that window ([changed-buffers.md](../changed-buffers.md)). A read into `state` that is in flight at a step's end tears a
   snapshot, as a writing thread does ([snapshot-pause.md](../snapshot-pause.md)).
-- By reading: a resume from a final checkpoint has no replay check, so it hides the state's other open bugs. An iterator that
-  `load_state_dict` replaces is not verified either ([never-guess-state.md](../never-guess-state.md)).
+- By reading: an iterator that `load_state_dict` replaces is not verified ([never-guess-state.md](../never-guess-state.md)).
 - Not run again: three programs that 0.2.0 interrupted differ in unused bytes or as they declare, and 26 are refused, most because that
   release did not save a value ([upgraded-programs.md](../upgraded-programs.md)).
 
@@ -65,7 +53,3 @@ These orders of events are possible in the product. The tests [wait them out](ac
   refused if a step changes a group's size. SAM with a `LambdaLR` refuses a changed initial rate. Lookahead gets other bits after a step
   has assigned its `param_groups`.
 - An unused prepared loader was once named as a changed variable.
-
-## Tests
-
-- `test_lost_time_is_right_after_the_loss_of_two_leaders` is outside its tolerance for about 1 of 6 other seeds.
