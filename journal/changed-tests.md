@@ -1023,3 +1023,7 @@ That model [changed three tests](flaky-tests.md) itself, which nobody else has r
 | The audit's `read_archive` | It names the step whose output it reads, as `export` does. The check is unchanged. |
 | `test_slow_holder_is_read_only_if_no_other_has_a_fragment` | A clock for each thread replaces the sleeps. It asserts the exact fragments that are opened. |
 | `FragmentCluster` | Its servers run no periodic checks, which no test awaited, and close their gates. |
+
+## A moved constant
+
+`test_sigterm_ends_the_command_while_the_store_hangs` sets `CLEANUP_TIMEOUT_SECONDS` in `cli/termination.py`, to the same value.

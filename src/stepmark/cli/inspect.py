@@ -25,6 +25,7 @@ from stepmark.cli.display import (
     warn_of_lost_variables,
 )
 from stepmark.cli.options import AcceptLostOutput, open_job_or_archive, use_options
+from stepmark.cli.termination import release_leases_at_sigterm
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import ArchiveStatus
 from stepmark.protocol.packing import is_extra_agent
@@ -135,7 +136,11 @@ def write_output(
     """Write the committed output, in rank order and then step order."""
     if sys.__stdout__ is None:
         raise StepmarkError("standard output is closed")
-    with keep_readable(job), job.extend_timeouts(SILENCE_TIMEOUT_SECONDS if follow else 0.0):
+    with (
+        release_leases_at_sigterm(job),
+        keep_readable(job),
+        job.extend_timeouts(SILENCE_TIMEOUT_SECONDS if follow else 0.0),
+    ):
         for index, (record, ranks, written) in enumerate(iterate_commits(job, rank, follow)):
             if not index:
                 warn_of_lost_variables(record.diagnostics.lost_variables)
@@ -185,7 +190,7 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
     Exit 1 if data is lost, and 75 if it is only unreachable.
     """
     try:
-        with keep_readable(job):
+        with release_leases_at_sigterm(job), keep_readable(job):
             checkpoint = job.get_view().record.get_newest_checkpoint()
             with keep_readable(job, checkpoint.step if checkpoint else None):
                 results = verify_job(job)

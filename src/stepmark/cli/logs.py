@@ -10,6 +10,7 @@ from typer import Option
 from stepmark.cli.display import escape_controls
 from stepmark.cli.inspect import JsonFlag
 from stepmark.cli.options import open_job_or_archive, use_options
+from stepmark.cli.termination import release_leases_at_sigterm
 from stepmark.errors import UsageError, redact_credentials
 from stepmark.export.claim import DestinationClaim
 from stepmark.parts.archive import Archive, choose_log_name, open_archive
@@ -30,15 +31,17 @@ def show_logs(
 ) -> None:
     """Print what the ranks have printed on any machine, with steps and times."""
     if copy_to is not None:
-        _copy_logs(job, rank, open_archive(copy_to))
+        with release_leases_at_sigterm(job):
+            _copy_logs(job, rank, open_archive(copy_to))
         print(escape_controls(f"copied the logs to {redact_credentials(copy_to)}"))
         return
-    for logs in iterate_logs(job, rank):
-        if as_json:
-            sys.stdout.buffer.writelines(logs.iterate_json_lines())
-        else:
-            for batch in logs.iterate_batches():
-                sys.stdout.write(escape_controls("".join(map(_format_entry, batch))))
+    with release_leases_at_sigterm(job):
+        for logs in iterate_logs(job, rank):
+            if as_json:
+                sys.stdout.buffer.writelines(logs.iterate_json_lines())
+            else:
+                for batch in logs.iterate_batches():
+                    sys.stdout.write(escape_controls("".join(map(_format_entry, batch))))
 
 
 def _copy_logs(job: Job, rank: int | None, archive: Archive) -> None:

@@ -11,6 +11,7 @@ from typing import Annotated
 from typer import Option
 
 from stepmark.cli.options import AcceptLostOutput, open_job_or_archive, use_options
+from stepmark.cli.termination import release_leases_at_sigterm
 from stepmark.errors import UsageError
 from stepmark.monitoring import metric_files
 from stepmark.parts.external_directory import check_local_destination
@@ -79,6 +80,7 @@ def write_metrics(
     if output and run_dir and output.resolve() == (run_dir / EVENT_LOG_NAME).resolve():
         raise UsageError(f"--output {output} is the job's event log")
     with ExitStack() as stack:
+        stack.enter_context(release_leases_at_sigterm(job))
         stack.enter_context(keep_readable(job))
         stack.enter_context(job.extend_timeouts(SILENCE_TIMEOUT_SECONDS if follow else 0.0))
         writer = None

@@ -13,6 +13,7 @@ from typer import Exit, Option
 from stepmark.cli.display import escape_controls
 from stepmark.cli.inspect import JsonFlag, print_json
 from stepmark.cli.options import open_job_or_archive, use_options
+from stepmark.cli.termination import release_leases_at_sigterm
 from stepmark.errors import CorruptionError, UsageError
 from stepmark.protocol.text import format_count
 from stepmark.reader.job import Job
@@ -42,7 +43,7 @@ def list_records(
 
     if (step is None) == (record_id is None) or (step is None and rank is not None):
         raise UsageError("pass either --step, optionally with --rank, or --id")
-    with keep_readable(job):
+    with release_leases_at_sigterm(job), keep_readable(job):
         periods = replay_history(read_input_history(job))
         if record_id is None:
             assert step is not None
@@ -135,7 +136,7 @@ def audit_input(
     from stepmark.data.history.audit import audit_cursors
     from stepmark.reader.cursors import read_input_history
 
-    with keep_readable(job):
+    with release_leases_at_sigterm(job), keep_readable(job):
         cursors = [read_input_history(job)]
         step = cursors[0].step
         world_size = len(job.get_view().find_checkpoint(step).parts)

@@ -1,11 +1,8 @@
 """The commands that export, monitor and check a job. Each imports its own heavy modules."""
 
-import os
-import signal
 import sys
-import threading
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from collections.abc import Callable
+from contextlib import ExitStack, closing
 from enum import StrEnum
 from importlib.util import find_spec
 from pathlib import Path
@@ -31,6 +28,7 @@ from stepmark.cli.options import (
     use_options,
 )
 from stepmark.cli.run import TARGET_HELP, Arguments
+from stepmark.cli.termination import clean_up_at_sigterm, release_leases_at_sigterm
 from stepmark.errors import StepmarkError, UsageError, redact_credentials
 from stepmark.files import write_private_file
 from stepmark.parts.external_directory import check_local_destination
@@ -45,7 +43,6 @@ from stepmark.reader.job import Job, create_stored_status
 from stepmark.reader.retention import keep_readable
 from stepmark.transport.handshake import Credentials
 
-CLEANUP_TIMEOUT_SECONDS = 20.0
 PYTORCH_PANEL = "PyTorch"
 
 Destination = Annotated[
@@ -94,7 +91,7 @@ def export_checkpoint(
         raise UsageError("--weights writes safetensors; omit it or --format dcp")
     if file_format is ExportFormat.DCP and find_spec("torch") is None:
         raise UsageError("--format dcp needs PyTorch; install stepmark[torch]")
-    with keep_readable(job), _clean_up_at_sigterm():
+    with keep_readable(job), clean_up_at_sigterm():
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.diagnostics.lost_variables)
         if file_format is ExportFormat.DCP:
@@ -125,30 +122,13 @@ def archive_checkpoint(
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     _check_overwrite(overwrite, accept_lost_output)
-    with keep_readable(job), _clean_up_at_sigterm():
+    with keep_readable(job), clean_up_at_sigterm():
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.diagnostics.lost_variables)
         archive_writer.archive_checkpoint(reader, destination, overwrite)
     if reader.checkpoint.named_code:
         print(format_named_code(reader.checkpoint.named_code), file=sys.stderr)
     _print_copy(f"archived step {reader.checkpoint.step}", destination)
-
-
-@contextmanager
-def _clean_up_at_sigterm() -> Iterator[None]:
-    handler = signal.signal(signal.SIGTERM, _exit_after_cleanup)
-    try:
-        yield
-    finally:
-        signal.signal(signal.SIGTERM, handler)
-
-
-def _exit_after_cleanup(signal_number: int, _frame: object) -> None:
-    """Raise, so that the writer deletes its incomplete copy. Its store calls may retry forever."""
-    timer = threading.Timer(CLEANUP_TIMEOUT_SECONDS, os._exit, [128 + signal_number])
-    timer.daemon = True
-    timer.start()
-    sys.exit(128 + signal_number)
 
 
 def _check_overwrite(overwrite: bool, accept_lost_output: bool) -> None:
@@ -208,7 +188,7 @@ def _read_job(open_job: Callable[[], Job]) -> tuple[ControlRecord | None, dict[s
 
     record = None
     try:
-        with closing(open_job()) as job, keep_readable(job):
+        with closing(open_job()) as job, release_leases_at_sigterm(job), keep_readable(job):
             record = job.get_view().record
             ranks, has_more = select_first_ranks(record, MAX_READ_BYTES)
             charts = render_metrics(iterate_job_metrics(job, record, ranks), ranks, has_more)

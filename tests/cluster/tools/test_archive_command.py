@@ -403,11 +403,11 @@ def test_signaled_overwrite_leaves_no_objects(archive, finished_run_dir, tmp_pat
 
 HUNG_COMMAND = """
 import signal, threading
-from stepmark.cli import tools
+from stepmark.cli import termination
 from stepmark.cli.main import main
 from stepmark.export import archive_writer
 
-tools.CLEANUP_TIMEOUT_SECONDS = 0.1
+termination.CLEANUP_TIMEOUT_SECONDS = 0.1
 archive_writer._create_record = lambda *_: signal.raise_signal(signal.SIGTERM)
 archive_writer._delete_own_files = lambda *_: threading.Event().wait()
 main()

@@ -1,6 +1,9 @@
 """The renewal of a reader's leases while the leading coordinator is silent."""
 
 import queue
+import signal
+import subprocess
+import sys
 import threading
 from contextlib import contextmanager
 from unittest.mock import Mock
@@ -105,3 +108,40 @@ def test_all_leases_of_a_reader_have_its_client_id():
         send([Command("read")])
         expected = [Command("read", client_id=job._client_id)]
         assert get_status.call_args.kwargs["commands"] == expected
+
+
+TERMINATED_READER = """
+import signal, sys
+from stepmark.cli import inspect, metrics
+from stepmark.protocol.control import JobStatus
+from stepmark.reader.job import Job
+from stepmark.transport.handshake import Credentials
+
+def renew_leases(commands):
+    if any(command.is_last for command in commands):
+        print("released", file=sys.stderr)
+    return JobStatus(state="running")
+
+job = Job([], Credentials("token"), None)
+job.renew_leases = job.send_commands = renew_leases
+job.get_view = job.get_status = lambda *_: signal.raise_signal(signal.SIGTERM)
+{}.__wrapped__(job{})
+"""
+
+
+@pytest.mark.parametrize(
+    ("command", "arguments"),
+    [
+        ("inspect.write_output", ""),
+        ("inspect.verify_storage", ""),
+        ("metrics.write_metrics", ", None, metrics.MetricFormat.CSV"),
+    ],
+)
+def test_reader_releases_its_lease_at_sigterm(command, arguments):
+    result = subprocess.run(
+        [sys.executable, "-c", TERMINATED_READER.format(command, arguments)],
+        capture_output=True,
+        timeout=TEST_TIMEOUT_SECONDS,
+        check=False,
+    )
+    assert (result.returncode, result.stderr) == (-signal.SIGTERM, b"released\n")
