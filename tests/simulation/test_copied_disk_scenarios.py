@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stepmark.coordinator.copied_disks import _may_hold_newest_checkpoint
+from stepmark.protocol.control import Command
 from stepmark.quorum.acceptor import RETAINED_PROCESS_COUNT
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.lineage import MAX_WRITERS
@@ -12,6 +13,7 @@ from stepmark.quorum.record import NO_VERSION, ControlRecord
 from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.job_copies import mount_copied_disk, run_copy
+from tests.simulation.notice_faults import create_notice
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     assert_no_commit,
@@ -606,6 +608,21 @@ def test_restart_waits_for_a_displaced_original_that_starts_after_the_first_erro
     cluster.hosts.append(original)
     cluster.start(original)
     cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
+@pytest.mark.parametrize("expected_state", ["stopped", "failed"])
+def test_stop_or_notice_ends_the_wait_for_a_displaced_original(expected_state):
+    cluster, original, clone = displace_original()
+    cluster.hosts.remove(original)
+    previous_outcome = cluster.checker.newest.outcome
+    cluster.relaunch_job()
+    cluster.run_until(lambda: (n := cluster.find_leader()) and n.machine.leader._damage_message)
+    leader = cluster.find_leader().machine.leader
+    cluster.send_command(Command("stop") if expected_state == "stopped" else create_notice(clone))
+    cluster.run_for(0.2 * FAILURE_TIMEOUT)
+    assert not leader._damage_message
+    cluster.run_until(lambda: cluster.checker.newest.outcome not in (None, previous_outcome))
+    assert cluster.checker.newest.outcome.get_launch_outcome().state == expected_state
 
 
 def test_original_supplies_a_checkpoint_that_the_ranks_cannot_restore_from_its_clone():

@@ -454,8 +454,13 @@ class Leader:
             self._duplicate = registry.find_untried_duplicate()
             if self._duplicate:
                 return
-            if now - registry.start_time < self._context.config.failure_timeout:
-                self._damage_message = message  # A displaced disk may have yet to connect.
+            # A displaced disk may have yet to connect. The wait would block an evacuation.
+            may_connect = now - registry.start_time < self._context.config.failure_timeout
+            if may_connect and self._must_stop:
+                self._end_job("stopped")
+                return
+            if may_connect and not self.drains.plan.has_deadline:
+                self._damage_message = message
                 return
         self._decision.fail_launch(self.record, message, bool(self.group and self.group.is_running))
 
