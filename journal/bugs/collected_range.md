@@ -1,4 +1,4 @@
-Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
+Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected. Nor is `reduce` over a listed wrapper.
 
 # `list(worker.steps(state, range(n)))` finished the job with the initial state
 
@@ -35,3 +35,11 @@ variable shows it. A new job is refused at its first step if the bytecode uses t
 The trace of the first step now notices that the call which requested the batch calls the job's code. That is refused like a comprehension, unless a wrapper
 such as `map` explains it. From Python 3.12 on, the batches were also missed in a comprehension's second `for` clause, so each enclosing loop is now examined.
 The tests are `test_reduction_of_the_steps_must_be_listed` and two more cases of the test above, which ran on 3.14.
+
+**A decorated callback.** The next tester, a model, got 35 instead of 45 with exit 0 when `functools.singledispatch` wrapped the function of `reduce`.
+The trace looked only at the direct caller of the job's code. It now skips the frames of the standard library and of progress bars, at no cost.
+The test is `test_function_that_requests_batches_and_calls_the_job_is_recognized`.
+
+**Open.** `reduce(step, enumerate(steps), 0)` with `enumerate` in `process_local` also gave 35. Any wrapper excuses the callback, because the trace
+cannot tell a call by `map` from one by `reduce`. A list of the wrappers that call nothing would leave `map`, `zip` and generators, and was not tried.
+`test_reduction_of_a_listed_wrapper_must_be_listed` is the expected failure.

@@ -66,7 +66,10 @@ class ConsumerTrace:
 
     def _handle_event(self, frame: FrameType, event: str, argument: Any) -> None:
         if _can_apply_batch(frame):
-            if event == "call" and (caller := frame.f_back):
+            caller = frame.f_back
+            while caller and not _can_apply_batch(caller):
+                caller = caller.f_back
+            if event == "call" and caller:
                 self.is_callback = (id(caller), caller.f_lasti) in self._requests
             self._remove_trace_functions()
 

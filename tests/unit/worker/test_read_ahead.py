@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import heapq
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -149,6 +150,8 @@ def test_comprehension_whose_result_is_used_is_recognized(expression):
     [
         (lambda steps: functools.reduce(lambda total, step: total + step, steps, 0), True),
         (lambda steps: max(steps, key=lambda step: -step), True),
+        (lambda steps: heapq.nlargest(2, steps, key=lambda step: -step), True),
+        (lambda steps: functools.reduce(functools.singledispatch(lambda *_: 0), steps, 0), True),
         (lambda steps: (format_duration(next(steps)), next(steps)), False),
         (request_explicitly, False),
         (iterate_idly, False),
