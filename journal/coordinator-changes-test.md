@@ -12,11 +12,8 @@ A model that had not written them read them, and ran these on real processes unl
 | Packing and snapshots on the disk, in four settings | One exceeded its limit, by [a bug](bugs/setup_estimate_omits_children.md). The cgroup files were mocks that followed the real use, so no kernel enforced a limit. |
 | Simulated: 128 machines shrink to 114, grow to 118 and shrink to 110, with a pin in the code 16+8 or 32+8 | The redundancy returned to 8 each time. An explicit code [was narrowed](bugs/narrow_groups_override_data_fragments.md). |
 
-The waits at milestones and their disk limit, repeated requests, clock steps, former names, accepted lost output and the wait for a displaced disk were only read.
+The waits at milestones and their disk limit, repeated requests, clock steps, former names, accepted lost output and the wait for a displaced disk were only read, and [run later](remaining-changes-test.md).
 
 ## Leads
 
-- A reader that ends by SIGTERM, as under `timeout`, releases no lease. The nodes then exited 32 s after a `stop`, and 5 s after one that followed SIGINT. The end of its connection could release it.
-- A served job keeps the vote of a lost machine. With five of six left, its redundancy was still 1 after a minute.
 - By reading: the delay of the first archive copy after a crash is four failure timeouts, so minutes with a long one. It also delays a stop.
-- By reading: a stop is not handled during the wait for a displaced disk, which lasts for up to one failure timeout.

@@ -34,6 +34,18 @@ def test_disks_are_rebuilt_while_a_finished_job_is_served():
     assert cluster.checker.newest.outcome.state == "finished"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served_job_keeps_lost_vote")
+def test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain():
+    cluster = start_cluster(storage_nodes=6, workers=6, colocated=True, step_count=10)
+    cluster.run_to_end()
+    serve_job(cluster)
+    expected_voters = {host.disk.state.node_id for host in cluster.hosts[:5]}
+    for host in cluster.hosts[:3:-1]:
+        cluster.destroy_host(host)
+        cluster.run_for(LONG_WAIT_SECONDS)
+        assert set(cluster.checker.newest.voters) == expected_voters
+
+
 @pytest.mark.parametrize("roles", [("storage",), ("witness",)])
 @pytest.mark.parametrize("is_running", [False, True])
 def test_new_disk_without_a_target_gets_no_vote_and_no_fragment(is_running, roles):

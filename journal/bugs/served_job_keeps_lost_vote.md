@@ -1,0 +1,11 @@
+Status: limit
+
+# A served job keeps the vote of a lost machine
+
+- **Found by** the coordinator's tester, a model, on real processes.
+- **Symptom.** One of six serving machines was destroyed. Its fragments were rebuilt, but `redundancy` stayed 1. It was 2 again once an empty machine had its name.
+- **Cause.** After the outcome, every absent voter counts as one whose command has exited and whose disk stays.
+- **Failed attempt.** A voter that had been absent for three failure timeouts lost its vote if five remained. `redundancy` then returned to 2 on real processes.
+  But seven machines that exit one by one kept only five votes, which fails `test_voters_keep_their_votes_when_serving_machines_exit_one_by_one`. The leader sees the same events in both cases.
+- **Not tried.** To drop one of an even number of voters. Every majority of six contains a majority of the other five, but a restart needs more than a bare one.
+- **Test.** `test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain` is expected to fail.
