@@ -990,7 +990,6 @@ Another model, which had not changed them, read the rows under [Datasets](#datas
 | `test_steps_may_add_and_remove_submodules`, and the job `lightning_early_stop.py` | Stricter: each has a harder model and compares one more result. |
 | `test_step_gets_a_copy_of_an_object_only_if_it_compares_by_value` | Replaced by its opposite, because [that fix was undone](bugs/transform_mutates_dataset_rows.md). |
 
-
 ## A second reading of the tests of repairs, uploads and storage
 
 A model that wrote none of these changes read them.

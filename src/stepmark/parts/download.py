@@ -13,23 +13,21 @@ from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BlockView, combine_digests, decode_bitmap
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.extents import ExtentList, find_remainder, locate_shares
-from stepmark.parts.fragment_source import FragmentSource
+from stepmark.parts.fragment_source import FragmentSource, SlowReadError
 from stepmark.parts.messages import Refusal, RefusedError
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.limits import describe_allocation
 from stepmark.quorum.record import Part, SharedContent, StoredObject
 
 READ_BYTES = 1 << 20
+FIRST_READ_BYTES = 32 << 10
+"""A slow holder is noticed only between two reads, so they grow from this size to READ_BYTES."""
 SLOW_READ_SECONDS = 1.0
 SLOW_READ_FACTOR = 3
 MIN_BYTES_PER_SECOND = 2e6
 """Of a whole download. It gives a read its limit until half of the others have finished."""
 MIN_REMAINING_FACTOR = 3
 """All links may be that slow, so the read's rest must also take so many times its duration."""
-
-
-class _SlowReadError(Exception):
-    """Another holder is likely to be faster."""
 
 
 def allocate_buffer(size: int) -> memoryview:
@@ -139,25 +137,31 @@ def _read_required_fragments(
     A read that is much slower than the others is postponed once, in favour of another holder.
     """
     is_reachable = [source.is_reachable(node_id) for node_id in stored.holders]
-    unread = sorted(range(len(stored.holders)), key=lambda number: not is_reachable[number])
+    is_slow = [source.is_slow(node_id) for node_id in stored.holders]
+    unread = sorted(range(len(stored.holders)), key=lambda n: (not is_reachable[n], is_slow[n]))
     complete: dict[int, list[memoryview]] = {}
     durations: list[float] = []
     postponed: set[int] = set()
     errors: dict[int, BaseException] = {}
 
     def read(number: int) -> list[memoryview]:
+        if code.is_parity(number):
+            ranges = [workspace.get_parity_buffer(number - code.data_count, code.share_size)]
+        else:
+            ranges = code.list_data_ranges(number, 0, code.share_size)
+        chunks, read_count, read_bytes = _split_ranges(ranges), 0, 0
         start_time = chunk_time = time.monotonic()
-        read_bytes = -READ_BYTES
 
         def begin_chunk() -> None:
-            nonlocal chunk_time, read_bytes
-            workspace.count_access(READ_BYTES)
+            nonlocal chunk_time
+            workspace.count_access(len(chunks[read_count]))
             if number in postponed:
                 return
             previous_time, chunk_time = chunk_time, time.monotonic()
-            read_bytes += READ_BYTES
             if 2 * len(durations) < stored.data_count:
-                remaining_count = (code.share_size - read_bytes) / READ_BYTES
+                remaining_count = (code.share_size - read_bytes) / len(
+                    chunks[max(0, read_count - 1)]
+                )
                 remaining_seconds = remaining_count * (chunk_time - previous_time)
                 if remaining_seconds < MIN_REMAINING_FACTOR * (chunk_time - start_time):
                     return
@@ -167,13 +171,10 @@ def _read_required_fragments(
                 limit = SLOW_READ_SECONDS + SLOW_READ_FACTOR * max(durations)
             has_alternative = any(is_reachable[n] and n not in postponed for n in unread[:])
             if has_alternative and chunk_time - start_time > limit:
-                raise _SlowReadError
+                raise SlowReadError
 
-        if code.is_parity(number):
-            ranges = [workspace.get_parity_buffer(number - code.data_count, code.share_size)]
-        else:
-            ranges = code.list_data_ranges(number, 0, code.share_size)
-        ranges = list(iterate_fragment(source, stored, number, ranges, transfer, begin_chunk))
+        for chunk in iterate_fragment(source, stored, number, chunks, transfer, begin_chunk):
+            read_count, read_bytes = read_count + 1, read_bytes + len(chunk)
         durations.append(time.monotonic() - start_time)
         return ranges
 
@@ -187,7 +188,7 @@ def _read_required_fragments(
                 number = running.pop(future)
                 try:
                     complete[number] = future.result()
-                except _SlowReadError:
+                except SlowReadError:
                     postponed.add(number)
                     unread.append(number)
                 except OSError as error:
@@ -195,6 +196,17 @@ def _read_required_fragments(
     if len(complete) < stored.data_count:
         raise _create_error(source, stored, errors)
     return complete
+
+
+def _split_ranges(ranges: list[memoryview]) -> list[memoryview]:
+    """Return chunks that are not empty, and have at most READ_BYTES."""
+    chunks, offset = [], 0
+    for data in ranges:
+        while data:
+            size = min(READ_BYTES, max(FIRST_READ_BYTES, offset))
+            chunks.append(data[:size])
+            data, offset = data[size:], offset + len(chunks[-1])
+    return chunks
 
 
 def iterate_fragment(

@@ -58,6 +58,8 @@ def replace_fragments(
         return uploader.upload_fragments(code, stored, numbers, targets, transfer, slow_targets)
 
     for number in replacement.numbers if replacement.may_copy else ():
+        if not source.is_reachable(stored.holders[number]):
+            break
         size = _get_fragment_size(stored, number)
         view, digest, start_time = allocate_view(size), None, time.monotonic()
         with suppress(OSError):
@@ -124,5 +126,6 @@ def _read_fragment(
             min(seconds, remaining_seconds) > SLOW_READ_SECONDS
             and remaining_seconds > estimate_rebuild()
         ):
-            chunks.throw(TimeoutError(f"read {offset} of {view.size} bytes in {seconds:.1f} s"))
+            message = f"read {offset} of {view.size} bytes in {seconds:.1f} s"
+            chunks.throw(ConnectionAbortedError(message))
     return hasher.compute_digest()

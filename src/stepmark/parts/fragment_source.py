@@ -1,6 +1,7 @@
 """Reads single fragments from storage nodes."""
 
 import socket
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
@@ -22,11 +23,17 @@ from stepmark.transport.handshake import Credentials
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import Address, receive_batches, receive_message, send_message
 
+AVOID_SECONDS = 60.0
+"""After a slow read or a timeout, its node is asked last for this long, or until one succeeds."""
 OpenFragment = tuple[FragmentHeader, Callable[[memoryview], None]]
 """A fragment's header, and a function that fills a buffer with its next bytes."""
 _REPLY_DECODER: msgspec.msgpack.Decoder[FragmentHeader | Refusal] = msgspec.msgpack.Decoder(
     FragmentHeader | Refusal
 )
+
+
+class SlowReadError(Exception):
+    """Another holder is likely to be faster."""
 
 
 class FragmentSource(Protocol):
@@ -35,6 +42,9 @@ class FragmentSource(Protocol):
 
     def is_reachable(self, node_id: int) -> bool:
         """Whether the node is likely to answer. A download asks the others first."""
+
+    def is_slow(self, node_id: int) -> bool:
+        """Whether a read has recently left the node. It is the last of the reachable ones."""
 
     def get_name(self, node_id: int) -> str: ...
 
@@ -50,13 +60,19 @@ class RemoteFragmentSource:
         self.timeout_seconds = timeout_seconds
         self._pool = ConnectionPool(credentials)
         self._holders: dict[int, Holder] = {}
+        self._slow_until: dict[int, float] = {}
+        self._unreachable_until: dict[int, float] = {}
 
     def update_holders(self, holders: Iterable[Holder]) -> None:
         self._holders.update((holder.node_id, holder) for holder in holders)
 
     def is_reachable(self, node_id: int) -> bool:
         holder = self._holders[node_id]
-        return holder.address is not None and holder.disk_is_healthy
+        has_timed_out = time.monotonic() < self._unreachable_until.get(node_id, 0.0)
+        return holder.address is not None and holder.disk_is_healthy and not has_timed_out
+
+    def is_slow(self, node_id: int) -> bool:
+        return time.monotonic() < self._slow_until.get(node_id, 0.0)
 
     def get_name(self, node_id: int) -> str:
         return self._holders[node_id].name
@@ -91,14 +107,22 @@ class RemoteFragmentSource:
     def _send_request(
         self, request: ReadFragment | ReadRange, node_id: int
     ) -> Iterator[OpenFragment]:
-        with self._pool.borrow_connection(
-            self._get_address(node_id), self.timeout_seconds
-        ) as connection:
-            send_message(connection, request)
-            reply = receive_message(connection, _REPLY_DECODER)
-            if isinstance(reply, Refusal):
-                raise RefusedError(reply)
-            yield reply, partial(receive_batches, connection)
+        address = self._get_address(node_id)
+        try:
+            with self._pool.borrow_connection(address, self.timeout_seconds) as connection:
+                send_message(connection, request)
+                reply = receive_message(connection, _REPLY_DECODER)
+                if isinstance(reply, Refusal):
+                    raise RefusedError(reply)
+                yield reply, partial(receive_batches, connection)
+        except (TimeoutError, SlowReadError) as error:
+            end_times = (
+                self._unreachable_until if isinstance(error, TimeoutError) else self._slow_until
+            )
+            end_times[node_id] = time.monotonic() + AVOID_SECONDS
+            raise
+        self._unreachable_until.pop(node_id, None)
+        self._slow_until.pop(node_id, None)
 
     def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
         with suppress(OSError), self.acquire_connection(node_id) as connection:
@@ -131,6 +155,9 @@ class PacedFragmentSource:
 
     def is_reachable(self, node_id: int) -> bool:
         return node_id not in self._avoided_ids and self._source.is_reachable(node_id)
+
+    def is_slow(self, node_id: int) -> bool:
+        return self._source.is_slow(node_id)
 
     def get_name(self, node_id: int) -> str:
         return self._source.get_name(node_id)

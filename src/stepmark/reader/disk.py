@@ -182,6 +182,9 @@ class DiskFragmentSource:
         except (FileNotFoundError, CorruptionError) as error:
             raise RefusedError(Refusal("lost", str(error))) from error
 
+    def is_slow(self, node_id: int) -> bool:
+        return False
+
     def is_reachable(self, node_id: int) -> bool:
         return True
 

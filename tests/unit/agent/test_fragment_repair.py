@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from stepmark.agent.actions import StartRewrite
 from stepmark.agent.pacing import MINIMUM_BYTES_PER_SECOND
 from stepmark.agent.transfers import Transfers
-from stepmark.parts import download, fragment_repair
+from stepmark.parts import download, fragment_repair, fragment_source
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.coding import compute_share_size
 from stepmark.parts.streams import Stream
@@ -175,21 +175,58 @@ def test_download_of_a_copied_object_leaves_a_slow_holder(storage, monkeypatch):
 def test_download_keeps_its_holder_if_all_copies_are_almost_fast_enough(storage, monkeypatch):
     """Each MiB takes 0.7 s on a simulated clock, which exceeds the limit after 9 of 16 MiB."""
     stored, numbers = storage.upload_object(bytes(16 << 20), storage.holders[:3], 2), []
+    iterate_fragment, transfer = download.iterate_fragment, Transfer(JOB_ID)
+
+    def record_number(source, stored, number, *arguments):
+        numbers.append(number)
+        return iterate_fragment(source, stored, number, *arguments)
+
+    clock = SimpleNamespace(monotonic=lambda: 0.7 * transfer.total_bytes / (1 << 20))
+    monkeypatch.setattr(download, "iterate_fragment", record_number)
+    monkeypatch.setattr(download, "time", clock)
+    view = BlockView(memoryview(bytearray(stored.size)))
+    download.download_object(storage.create_source(), stored, view, transfer)
+    assert numbers == [0]
+
+
+@pytest.mark.parametrize("may_copy", [False, True])
+def test_later_repairs_do_not_ask_a_holder_whose_read_has_timed_out(storage, monkeypatch, may_copy):
+    stored, _ = store_object(storage)
+    source, requested_numbers = storage.create_source(), []
+    source.generation, send_message = GENERATION + 1, fragment_source.send_message
+
+    def send_or_time_out(connection, request):
+        requested_numbers.append(request.fragment.number)
+        if request.fragment.number == 0:
+            raise TimeoutError
+        send_message(connection, request)
+
+    monkeypatch.setattr(fragment_source, "send_message", send_or_time_out)
+    monkeypatch.setattr("stepmark.agent.transfers.RemoteFragmentSource", lambda *_: source)
+    for _ in range(2):
+        assert run_repair(storage, stored, (0 if may_copy else 5,), may_copy)[0].stored
+    assert requested_numbers.count(0) == 1
+
+
+def test_slow_holder_of_a_small_fragment_is_left_and_then_asked_last(storage, monkeypatch):
+    """Each read from the first holder takes 10 s on a simulated clock."""
+    stored, numbers = storage.upload_object(bytes(500_000), storage.holders[:3], 2), []
     iterate_fragment, clock = download.iterate_fragment, SimpleNamespace(seconds=0.0)
 
     def iterate_slowly(source, stored, number, ranges, transfer, begin_chunk):
         def begin_and_wait():
             begin_chunk()
-            clock.seconds += 0.7
+            clock.seconds += 0.0 if number else 10.0
 
         numbers.append(number)
         return iterate_fragment(source, stored, number, ranges, transfer, begin_and_wait)
 
     monkeypatch.setattr(download, "iterate_fragment", iterate_slowly)
     monkeypatch.setattr(download, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
-    view = BlockView(memoryview(bytearray(stored.size)))
-    download.download_object(storage.create_source(), stored, view, Transfer(JOB_ID))
-    assert numbers == [0]
+    source, view = storage.create_source(), BlockView(memoryview(bytearray(stored.size)))
+    for _ in range(2):
+        download.download_object(source, stored, view, Transfer(JOB_ID))
+    assert numbers == [0, 1, 1]
 
 
 def test_fragment_goes_to_the_next_target_if_one_is_down(storage):
