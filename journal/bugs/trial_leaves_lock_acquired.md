@@ -19,4 +19,4 @@ would expose half-written data, so it could turn a blocked resume into a wrong o
 
 **Test.** `test_trial_is_killed_outside_the_critical_sections_of_its_tasks`. `test_trial_leaves_the_locks_of_its_parent_released` is expected to fail.
 
-**Cost.** Such a trial waits for the current critical sections, and 5 s if any process keeps one of the worker's locks.
+**Cost.** Such a trial waits for the current critical sections, and 5 s for each of the worker's locks that a process keeps.

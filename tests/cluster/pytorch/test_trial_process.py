@@ -2,10 +2,12 @@
 
 import mmap
 import multiprocessing
+import os
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -13,6 +15,7 @@ from tests.cluster.harness import wait_until
 
 torch = pytest.importorskip("torch")
 trial_process = pytest.importorskip("stepmark.integrations.torch.trial_process")
+process_locks = pytest.importorskip("stepmark.integrations.torch.process_locks")
 
 
 def has_exited(pid):
@@ -31,6 +34,30 @@ def test_trial_leaves_no_child_process():
     pid = trial_process.run_trial(start_child, lambda done, total: None)
     assert type(pid) is int
     wait_until(lambda: has_exited(pid))
+
+
+def test_trial_starts_no_replacement_for_a_killed_child():
+    """A pool's thread does that. Here the call follows `join`, so that no race decides."""
+    context = multiprocessing.get_context("fork")
+    has_replacement = context.RawValue("b", 0)
+
+    class ReplacedProcess(context.Process):
+        def join(self, timeout=None):
+            super().join(timeout)
+            thread = threading.Thread(target=start_replacement, daemon=True)
+            thread.start()
+            thread.join(1)
+
+    def start_replacement():
+        context.Process(target=os.getpid).start()
+        has_replacement.value = 1
+
+    def start_child(report_progress):
+        ReplacedProcess(target=time.sleep, args=(120,)).start()
+        return True
+
+    assert trial_process.run_trial(start_child, lambda done, total: None) is True
+    assert not has_replacement.value
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial_advances_shared_counter")
@@ -139,6 +166,31 @@ def test_lock_that_is_never_released_does_not_block_the_end_of_a_trial(monkeypat
     with lock:
         assert trial_process.run_trial(start_thread, lambda done, total: None) is True
         assert not lock.acquire(block=False)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_contended_lock_is_acquired_although_another_is_never_released(monkeypatch, order):
+    monkeypatch.setattr(process_locks, "_TIMEOUT_SECONDS", 0)
+    held_lock = Mock(acquire=lambda timeout: False)
+    contended_lock = Mock(acquire=Mock(side_effect=lambda timeout: timeout > 0))
+    with process_locks.hold_locks([held_lock, contended_lock][::order], lambda: None):
+        contended_lock.release.reset_mock()
+    contended_lock.release.assert_called_once()
+    held_lock.release.assert_not_called()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial_leaves_condition_waiter")
+def test_trial_leaves_no_waiter_in_an_event_of_its_parent():
+    """`set` waits until each counted waiter has woken."""
+    event = multiprocessing.Event()
+
+    def start_waiter(report_progress):
+        threading.Thread(target=event.wait, daemon=True).start()
+        wait_until(event._cond._sleeping_count.get_value)
+        return True
+
+    trial_process.run_trial(start_waiter, lambda done, total: None)
+    assert event._cond._sleeping_count.get_value() == event._cond._woken_count.get_value()
 
 
 def test_trial_ends_when_an_inherited_process_pool_fails(monkeypatch):

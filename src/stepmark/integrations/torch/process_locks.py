@@ -1,7 +1,6 @@
 """Holds the `multiprocessing` locks of this process while another one that uses them is killed."""
 
 import multiprocessing.util
-import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from multiprocessing.synchronize import Lock, RLock
@@ -21,19 +20,18 @@ def list_process_locks() -> list[ProcessLock]:
 
 @contextmanager
 def hold_locks(locks: Sequence[ProcessLock], report_wait: Callable[[], None]) -> Iterator[None]:
-    """Hold `locks`, except those that are still unavailable after _TIMEOUT_SECONDS."""
-    deadline = time.monotonic() + _TIMEOUT_SECONDS
-    with ExitStack() as releases:
-        while True:
-            unavailable: list[ProcessLock] = []
-            for lock in locks:
-                if lock.acquire(timeout=0 if unavailable else _ATTEMPT_SECONDS):
-                    releases.callback(lock.release)
-                else:
-                    unavailable.append(lock)
-            if not unavailable or time.monotonic() > deadline:
-                break
-            releases.close()  # The holder of an unavailable lock may be waiting for one of these.
-            locks = [*unavailable, *(lock for lock in locks if lock not in unavailable)]
-            report_wait()
-        yield
+    """Hold `locks`, except each one whose failed attempts have taken _TIMEOUT_SECONDS."""
+    remaining_seconds = dict.fromkeys(locks, _TIMEOUT_SECONDS)  # In the order of acquisition.
+    while True:
+        with ExitStack() as releases:
+            for lock in remaining_seconds:
+                if not lock.acquire(timeout=_ATTEMPT_SECONDS):
+                    break
+                releases.callback(lock.release)
+            else:
+                yield
+                return
+        # The holder of `lock` may have waited for one of the others, so `lock` comes first now.
+        if (seconds := remaining_seconds.pop(lock) - _ATTEMPT_SECONDS) > 0:
+            remaining_seconds = {lock: seconds, **remaining_seconds}
+        report_wait()

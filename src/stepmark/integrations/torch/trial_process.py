@@ -15,6 +15,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 from multiprocessing.queues import Queue, SimpleQueue
 from multiprocessing.synchronize import SemLock
 from typing import Any, TypeVar
@@ -108,17 +109,21 @@ def _handle_thread_error(
 
 
 def _send_result(connection: Connection, lock_ids: set[int], result: object) -> None:
-    """Kill the children once the parent holds the locks, and then tell it to kill this process."""
+    """Kill the children once the parent holds the locks, and then reply to it and exit."""
     is_concurrent = threading.active_count() > 1 or multiprocessing.active_children()
     with suppress(ConnectionError):  # The parent has died.
         connection.send(_Outcome(result, lock_ids if is_concurrent else set()))
         connection.poll(None)
+    # A pool's thread would replace the killed children, and the replacements would never exit.
+    BaseProcess.start = lambda _: threading.Event().wait()  # type: ignore[method-assign,assignment]
     # A loader process that starts after its parent's death never exits.
     for child in (children := multiprocessing.active_children()):
         child.kill()
     for child in children:
         child.join()
-    connection.send(None)
+    with suppress(ConnectionError):
+        connection.send(None)
+    os._exit(0)  # A pool's finalizer would wait for its blocked thread.
 
 
 def _detach_queue_semaphores() -> set[int]:
