@@ -1026,3 +1026,8 @@ That model [changed three tests](flaky-tests.md) itself, which nobody else has r
 ## A moved constant
 
 `test_sigterm_ends_the_command_while_the_store_hangs` sets `CLEANUP_TIMEOUT_SECONDS` in `cli/termination.py`, to the same value.
+Another model read it: the test is otherwise unchanged.
+
+## The remedy for a reduction over a listed wrapper
+
+The expected failure `test_reduction_of_a_listed_wrapper_must_be_listed` guessed the order of the names in the remedy. It now requires the whole list.

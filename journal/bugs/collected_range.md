@@ -1,4 +1,4 @@
-Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected. Nor is `reduce` over a listed wrapper.
+Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
 
 # `list(worker.steps(state, range(n)))` finished the job with the initial state
 
@@ -40,6 +40,6 @@ The tests are `test_reduction_of_the_steps_must_be_listed` and two more cases of
 The trace looked only at the direct caller of the job's code. It now skips the frames of the standard library and of progress bars, at no cost.
 The test is `test_function_that_requests_batches_and_calls_the_job_is_recognized`.
 
-**Open.** `reduce(step, enumerate(steps), 0)` with `enumerate` in `process_local` also gave 35. Any wrapper excuses the callback, because the trace
-cannot tell a call by `map` from one by `reduce`. A list of the wrappers that call nothing would leave `map`, `zip` and generators, and was not tried.
-`test_reduction_of_a_listed_wrapper_must_be_listed` is the expected failure.
+**A listed wrapper.** `reduce(step, enumerate(steps), 0)` with `enumerate` in `process_local` also gave 35, because any wrapper excused the callback.
+The trace now goes on until the requesting frame runs again. `next(map(...))` returns before the next request, and `reduce` or `sum(map(...))` does not.
+A call whose result is discarded is accepted. Such a job's first step runs with a trace function. The test is `test_reduction_of_a_listed_wrapper_must_be_listed`.

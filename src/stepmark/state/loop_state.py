@@ -296,11 +296,6 @@ class LoopState:
         if guard:
             guard.end_loop()
 
-    @property
-    def is_wrapped(self) -> bool:
-        """Whether an iterator such as `map` wraps the batches."""
-        return bool(self._check.wrapper_names)
-
     def check_comprehension(self) -> None:
         """Call it if a comprehension or `reduce` keeps a result of each step."""
         if self._job.rules_version >= 6 and not self.declarations.covers_name(COMPREHENSION_NAME):

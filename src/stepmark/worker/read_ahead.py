@@ -40,18 +40,21 @@ class ConsumerTrace:
         self._is_collecting = any(map(_is_collecting_comprehension, self._frames[:1]))
         self.is_result_kept = any(map(_is_in_kept_comprehension, self._frames[:1]))
         self.is_callback = False
-        """Whether the call that has requested the batch calls the job's code, as `reduce` does."""
+        """Whether one call with a used result requests batches and calls the job, as `reduce` does.
+
+        A call such as `next(map(...))` returns before the next request, which resets it.
+        """
         if not self._is_tracing:
             self._frames.clear()
             return
-        self._requests = [(id(frame), frame.f_lasti) for frame in self._frames[:1]]
+        self._requests = [(id(f), f.f_lasti) for f in self._frames[:1] if _is_call_result_used(f)]
         for frame in self._frames:
             frame.f_trace = self._handle_event
         sys.settrace(self._handle_event)
 
     def stop_tracing(self) -> bool:
         """Return whether it is certain that no such code has run."""
-        was_tracing = self._is_tracing
+        was_tracing = self._is_tracing and not self.is_callback
         self._remove_trace_functions()
         while self._frames:
             read_locals(self._frames.pop())  # It frees the copy of the locals that an event makes.
@@ -62,16 +65,27 @@ class ConsumerTrace:
             self._is_tracing = False
             sys.settrace(None)
             for frame in self._frames:
-                frame.f_trace = None
+                frame.f_trace, frame.f_trace_opcodes = None, False
 
     def _handle_event(self, frame: FrameType, event: str, argument: Any) -> None:
-        if _can_apply_batch(frame):
+        if self.is_callback:
+            self.is_callback = frame not in self._frames
+        elif not _can_apply_batch(frame):
+            return
+        elif event == "call":
             caller = frame.f_back
             while caller and not _can_apply_batch(caller):
                 caller = caller.f_back
-            if event == "call" and caller:
-                self.is_callback = (id(caller), caller.f_lasti) in self._requests
+            self.is_callback = bool(caller and (id(caller), caller.f_lasti) in self._requests)
+            if caller and self.is_callback:
+                caller.f_trace_opcodes = True  # A loop on one line may have no line event.
+        if not self.is_callback:
             self._remove_trace_functions()
+
+
+def _is_call_result_used(frame: FrameType) -> bool:
+    later = (each for each in dis.get_instructions(frame.f_code) if each.offset > frame.f_lasti)
+    return next((each.opname for each in later if each.opname != "CALL"), "") != "POP_TOP"
 
 
 def _is_in_for_statement(frame: FrameType) -> bool:

@@ -261,10 +261,7 @@ class StepLoop(Generic[BatchT]):
                 is_unapplied = trace is not None and trace.stop_tracing()
             if is_unapplied:
                 raise UsageError(_READ_AHEAD_ERROR)
-            # A wrapper such as `map` also calls the job's code, and has a name of its own.
-            if trace and (
-                trace.is_result_kept or (trace.is_callback and not self._state.is_wrapped)
-            ):
+            if trace and (trace.is_result_kept or trace.is_callback):
                 self._state.check_comprehension()
             self._check_not_collected(batch)
             self.end_step()

@@ -189,9 +189,8 @@ def test_reduction_of_the_steps_must_be_listed(cluster, write_job):
     assert 'process_local=["<comprehension>"]' in cluster.read_log()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="collected_range")
 def test_reduction_of_a_listed_wrapper_must_be_listed(cluster, write_job):
     job = REDUCE_JOB.replace("range(3))", 'range(3), process_local=["enumerate"])')
     job = job.replace("total + step, steps", "total + step[1], enumerate(steps)")
     cluster.run(write_job(job), exit_code=1, **OPTIONS)
-    assert 'process_local=["<comprehension>"' in cluster.read_log()
+    assert 'process_local=["enumerate", "<comprehension>"]' in cluster.read_log()

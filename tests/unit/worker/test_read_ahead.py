@@ -145,10 +145,23 @@ def test_comprehension_whose_result_is_used_is_recognized(expression):
     assert not is_result_kept("for step in steps: results = [str(step) for _ in range(2)]")
 
 
+def request_mapped_steps(steps):
+    mapped = map(lambda step: step, steps)  # noqa: C417
+    while next(mapped, None) is not None: pass  # noqa: E701  # fmt: skip
+
+
+def discard_mapped_steps(steps):
+    list(map(lambda step: step, steps))  # noqa: C417
+
+
 @pytest.mark.parametrize(
     ("consume", "expected"),
     [
         (lambda steps: functools.reduce(lambda total, step: total + step, steps, 0), True),
+        (lambda steps: functools.reduce(lambda total, _: total, enumerate(steps), 0), True),
+        (lambda steps: sum(map(lambda step: step, steps)), True),  # noqa: C417
+        (request_mapped_steps, False),
+        (discard_mapped_steps, False),
         (lambda steps: max(steps, key=lambda step: -step), True),
         (lambda steps: heapq.nlargest(2, steps, key=lambda step: -step), True),
         (lambda steps: functools.reduce(functools.singledispatch(lambda *_: 0), steps, 0), True),

@@ -69,7 +69,6 @@ class VariableCheck:
         expensive_seconds: By name, the CPU time of each unchanged variable that takes long.
         unverified_names: Those that the last snapshot could not show to be unchanged, and that
             releases up to 0.5.0 accepted.
-        wrapper_names: The types of the iterators that wrap the batches, also the declared ones.
         job_code: The job's classes and functions, by id.
     """
 
@@ -81,7 +80,6 @@ class VariableCheck:
         self.derived_digests: dict[str, int | None] = {}
         self.expensive_seconds: dict[str, float] = {}
         self.unverified_names: list[str] = []
-        self.wrapper_names: set[str] = set()
         self._costs = SnapshotCosts()
         self.job_code: dict[int, Any] = {}
         self._state, self._origins, self._declarations = state, origins, declarations
@@ -131,8 +129,7 @@ class VariableCheck:
         # A reference would delay the `finally` block of a generator that the job has dropped.
         self._wrapper_types = {id(wrapper): type(wrapper) for wrapper in wrappers}
         self._environment = EnvironmentCheck()
-        self.wrapper_names = list_names(wrappers)
-        self.report_names([*self.wrapper_names, *self._list_loader_names(graph)])
+        self.report_names([*list_names(wrappers), *self._list_loader_names(graph)])
         if batches is not None and not self._is_released:
             self.scopes.add_loop_frames()
         variables = () if self._declarations.covers_all else self.scopes.list_variables()
