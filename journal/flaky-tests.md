@@ -87,7 +87,7 @@ The run fails if the operator acts within the redundancy, so the change of the o
 | Order | Result | Test |
 |---|---|---|
 | A stop before the leader has heard of every restore | It takes no checkpoint, keeps the last one, and the resume is exact. Only the steps since the unreported restore are repeated. Waiting instead would delay every stop during a long set-up. | `test_stop_before_the_last_report_of_a_restore_keeps_the_checkpoint_and_resumes_exactly` |
-| The leader's SIGTERM follows the job's end | Its launcher stays for a late one. If that one is paused for longer than a failure timeout, it stays [a lead](bugs/leads.md#processes-and-stops). | `test_leader_whose_sigterm_follows_the_end_stays_for_a_late_launcher` |
+| The leader's SIGTERM follows the job's end | Its launcher stays for a late one. If that one is paused for longer than a failure timeout, it [cannot learn the outcome](bugs/late_launcher_denies_checkpoint.md). | `test_leader_whose_sigterm_follows_the_end_stays_for_a_late_launcher` |
 | An agent outlives its leader | A wrong count, which [is fixed](bugs/lost_leader_counts_twice.md) | `test_agent_that_outlives_its_leader_counts_again_only_after_the_recovery` |
 
 The acceptance tests keep their waits, because each asserts the result of one order.

@@ -17,8 +17,6 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 
 - Seen without a script: a command that starts during a disk error can print `Input/output error` without a path.
 - Seen once: on overloaded cores, a `torch.distributed` job ran no step for 133 s after a cut link.
-- Run once: with `--keep-serving`, a launcher was paused from before a `stop` until all others had exited after SIGTERM. It exited 75 and kept its data, but said
-  `no checkpoint could be committed after SIGTERM`, although the stop had committed one.
 - In a model of the assignment, 4 of 4,152 clusters with a cut link and a spare that always fails found no working one in 24 recoveries.
   Before [the fix of such links](torch_link_not_avoided.md) they needed 9 or 10.
 - With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.

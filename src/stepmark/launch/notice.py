@@ -94,6 +94,8 @@ class Notice:
         if not self._has_expired(now, is_advancing, may_reset):
             return None
         message = "no checkpoint could be committed after SIGTERM"
+        if not (status and status.is_leader):
+            message = "no leader answers after SIGTERM, so the last checkpoint is unknown"
         if last.ended_launch_ids:
             message = f"SIGTERM left the archive out of date: {last.message}"
         if launcher.machine and last.drain_error and not last.ended_launch_ids:

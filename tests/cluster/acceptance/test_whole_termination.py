@@ -30,7 +30,7 @@ def test_job_resumes_although_one_machine_restarts_before_another_has_seen_the_s
         wait_until(lambda: "of the ended launch" in log_path.read_text(), machines.read_logs, 25)
         late_launcher.resume()
         machines.wait(75, [0, 2])
-        assert "no checkpoint could be committed" not in machines.read_logs()
+        assert "after SIGTERM" not in machines.read_logs()
         machines.start([0, 2], *OPTIONS)
         machines.wait_for_status(lambda status: status["state"] == "running")
     finally:
@@ -55,6 +55,6 @@ def test_leader_whose_sigterm_follows_the_end_stays_for_a_late_launcher(tmp_path
         machines.wait_for_status(lambda status: status["superseded_launch_ids"])
         launchers[1].resume()
         machines.wait(75)
-        assert "no checkpoint could be committed" not in machines.read_logs()
+        assert "after SIGTERM" not in machines.read_logs()
     finally:
         machines.kill()

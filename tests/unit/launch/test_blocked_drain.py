@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.launch.launcher import SilentObserver, _wait_for_end
+from stepmark.launch.notice import Launcher, Notice
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import JobStatus
 from stepmark.reader.client import ControlClient
@@ -63,3 +64,11 @@ def test_sigterm_ends_a_machine_whose_last_copy_fails_late_in_each_upload(tmp_pa
     supervisor = SimpleNamespace(poll_nodes=poll_nodes)
     final = _wait_for_end(plan, supervisor, poller, SilentObserver(), is_terminating)
     assert final.state == "stopped" and "left the archive out of date" in final.message
+
+
+@pytest.mark.parametrize("status", [None, JobStatus(state="recovering")])
+def test_launcher_that_reaches_no_leader_denies_no_checkpoint(tmp_path, status):
+    notice = Notice(0.0, Launcher("host0:7450", 1, tmp_path), failure_timeout=1.0)
+    message = notice.check_running_job(10.0, status).message
+    assert message.startswith("no leader answers after SIGTERM, so the last checkpoint is unknown")
+    assert f"keep {tmp_path}" in message
