@@ -4,6 +4,7 @@ import secrets
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import wait
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
@@ -13,6 +14,7 @@ from typer import Argument, Option
 
 from stepmark.cli.display import escape_controls, format_status_line
 from stepmark.cli.options import create_positive_option, open_job, use_options
+from stepmark.disk_thread import DiskThread
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.parts.archive import Archive, format_rollback_note
 from stepmark.parts.external_directory import open_external_directory
@@ -28,6 +30,8 @@ from stepmark.reader.run_directory import is_copied_directory, read_format_versi
 from stepmark.reader.verify import check_checkpoint_readable
 
 POLL_SECONDS = 0.1
+MINIMUM_NOTE_TIMEOUT_SECONDS = 10.0
+"""A short --timeout must not keep a rollback's note from an archive whose store works."""
 FAILOVER_SECONDS = 30.0
 Timeout = Annotated[float, create_positive_option("Seconds to wait for the result.")]
 Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
@@ -169,7 +173,7 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
     archive = view.record.archive  # Its step is None after an earlier rollback.
     is_recorded = archive.published_sequence and (archive.step is None or archive.step > step)
     # The job may have ended between a copy and the commit that records it.
-    archived_step = _note_rollback(record) if archive.url and not is_copy else 0
+    archived_step = _note_rollback(record, timeout) if archive.url and not is_copy else 0
     if is_recorded or archived_step > step:
         message = (
             f"once the job commits again, {archive.url} loses its checkpoints after step {step}, "
@@ -191,18 +195,26 @@ def _is_copied_job(status: JobStatus, run_dir: Path | None) -> bool:
     return run_dir is not None and is_copied_directory(run_dir)
 
 
-def _note_rollback(record: ControlRecord) -> int:
+def _note_rollback(record: ControlRecord, timeout: float) -> int:
     """Keep --from-archive from resuming the discarded steps without being told to.
 
     Return the archive's newest step, or 0 if it has got no note.
     """
-    url = record.archive.url
-    try:
+    url, archived_step = record.archive.url, 0
+
+    def write_note() -> None:
+        nonlocal archived_step
         archive = Archive(open_external_directory(url, max_retries=2))
         archived = archive.read_newest_record()
         if archived.job_id == record.job_id and record.archive.is_descendant_of(archived.archive):
             archive.directory.write(format_rollback_note(record), b"\n")
-            return archived.get_committed_step()
+            archived_step = archived.get_committed_step()
+
+    timeout = max(timeout, MINIMUM_NOTE_TIMEOUT_SECONDS)
+    try:
+        if not wait([future := DiskThread().run_call(write_note)], timeout).done:
+            raise TimeoutError(f"no reply in {timeout:g} s")
+        future.result()
     except Exception as error:  # fsspec backends share no base class.
         if isinstance(error, UsageError) and not record.archive.published_sequence:
             return 0  # The job has made no copy.
@@ -211,7 +223,7 @@ def _note_rollback(record: ControlRecord) -> int:
             "--from-archive may resume the discarded steps, unless you pass --from-step"
         )
         print(escape_controls(message), file=sys.stderr)
-    return 0
+    return archived_step
 
 
 def _discard_lost_checkpoints(job: Job, step: int, intact_step: int, timeout: float) -> None:

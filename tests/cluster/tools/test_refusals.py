@@ -1,6 +1,7 @@
 """A refused command leaves the run directory, the job in its record, and the archive unchanged."""
 
 import json
+import os
 import re
 import shutil
 import socket
@@ -237,6 +238,16 @@ def test_rollback_is_noted_in_a_copy_that_the_job_has_not_recorded(directory):
     result = run_command("rollback", "--dir", "new", "--step", 20)
     assert b"loses its checkpoints" in result.stdout
     assert b"rolled back" in read_command_output("status", "--archive", "other")
+
+
+def test_rollback_ends_at_its_timeout_if_the_archive_hangs(directory):
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
+    for path in list(directory.glob("archive/record*")):
+        path.unlink()
+        os.mkfifo(path)
+    result = run_command("rollback", "--dir", "run", "--step", step, "--timeout", 10)
+    assert b"cannot note the rollback" in result.stderr and b"no reply in 10 s" in result.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="import_resumes_discarded_history")
