@@ -123,8 +123,12 @@ def call_with_retries(
     description: str,
     cancelled: threading.Event | None = None,
     max_retries: float = math.inf,
+    check_retry: Callable[[], None] = lambda: None,
 ) -> ResultT:
-    """Raise a permanent error as it is, and ConnectionError after the last retry."""
+    """Raise a permanent error as it is, and ConnectionError after the last retry.
+
+    check_retry runs just before each retry, and its error ends the call.
+    """
     import tenacity  # Only processes that use a remote file system pay for the import.
 
     cancelled, description = cancelled or threading.Event(), redact_credentials(description)
@@ -153,6 +157,7 @@ def call_with_retries(
     def sleep_unless_cancelled(seconds: float) -> None:
         if cancelled.wait(seconds):
             raise ConnectionError(f"{description}: the retry was cancelled")
+        check_retry()
 
     retry = tenacity.Retrying(
         # fsspec backends share no base class for network errors.

@@ -56,7 +56,9 @@ def _copy_logs(job: Job, rank: int | None, archive: Archive) -> None:
     for logs in iterate_logs(job, rank):
         with DestinationClaim(archive.directory) as claim:
             writer = open_external_directory(
-                archive.directory.url, partial_suffix=claim.partial_suffix
+                archive.directory.url,
+                partial_suffix=claim.partial_suffix,
+                check_retry=claim.check_held,
             )
             archive_logs(logs, writer, choose_own_name(), claim.check_exclusive)
 

@@ -96,7 +96,9 @@ def _write_archive(
         cleanup.pop_all()  # A write that fails may still have replaced the record.
     start_time = time.monotonic()
     try:
-        writer = open_external_directory(url, partial_suffix=f".{command_id}{PARTIAL_SUFFIX}")
+        writer = open_external_directory(
+            url, partial_suffix=f".{command_id}{PARTIAL_SUFFIX}", check_retry=claim.check_held
+        )
         writer.write(RECORD_NAME, encode_envelope(record))
     finally:
         with suppress(OSError):  # A bucket may forbid deletion.

@@ -66,7 +66,9 @@ class ExportWriter:
     """Changes a destination only while its claim is held. Thread-safe."""
 
     def __init__(self, url: str, claim: DestinationClaim) -> None:
-        self.directory = open_external_directory(url, partial_suffix=claim.partial_suffix)
+        self.directory = open_external_directory(
+            url, partial_suffix=claim.partial_suffix, check_retry=claim.check_held
+        )
         """For reads."""
         self.earlier_names = list_earlier_files(self.directory)
         self.claim_id = claim.claim_id

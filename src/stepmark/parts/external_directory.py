@@ -60,14 +60,17 @@ class ExternalDirectory(Protocol):
 
 
 def open_external_directory(
-    url: str, max_retries: float = math.inf, partial_suffix: str = PARTIAL_SUFFIX
+    url: str,
+    max_retries: float = math.inf,
+    partial_suffix: str = PARTIAL_SUFFIX,
+    check_retry: Callable[[], None] = lambda: None,
 ) -> ExternalDirectory:
     """partial_suffix names a file until it is complete. Writers of one name each need their own."""
     if not url:
         raise UsageError("the directory or URL is empty")
     if is_local_path(url):
         return _LocalDirectory(url, partial_suffix)
-    return _RemoteDirectory(url, max_retries, partial_suffix)
+    return _RemoteDirectory(url, max_retries, partial_suffix, check_retry)
 
 
 def is_local_path(url: str) -> bool:
@@ -184,12 +187,15 @@ class _LocalDirectory:
 
 
 class _RemoteDirectory:
-    def __init__(self, url: str, max_retries: float, partial_suffix: str) -> None:
+    def __init__(
+        self, url: str, max_retries: float, partial_suffix: str, check_retry: Callable[[], None]
+    ) -> None:
         import fsspec  # Imported here because it doubles the start-up time of a node.
         from fsspec.implementations.cached import CachingFileSystem
 
         self.url = url.rstrip("/")
         self._max_retries = max_retries
+        self._check_retry = check_retry
         self._partial_suffix = partial_suffix
         try:
             self._filesystem, root = fsspec.url_to_fs(url, use_listings_cache=False)
@@ -318,7 +324,9 @@ class _RemoteDirectory:
 
     def _call_store(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
         with self._describe_errors(verb, name) as description:
-            return call_with_retries(function, description, max_retries=self._max_retries)
+            return call_with_retries(
+                function, description, max_retries=self._max_retries, check_retry=self._check_retry
+            )
 
     @contextmanager
     def _describe_errors(self, verb: str, name: str) -> Iterator[str]:

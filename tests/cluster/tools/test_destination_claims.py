@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from fsspec.implementations.memory import MemoryFileSystem
 
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.export import claim
@@ -123,6 +124,26 @@ def test_late_renewal_does_not_undo_a_revocation(tmp_path, monkeypatch):
         with pytest.raises(StepmarkError, match="taken over"):
             paused.write_file("file", b"old")
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"new"}
+
+
+@pytest.mark.parametrize("method", ["pipe_file", "rm_file"])
+def test_retry_cannot_change_a_file_of_its_successor(tmp_path, monkeypatch, method):
+    def fail_during_the_takeover(*_):
+        monkeypatch.setattr(MemoryFileSystem, method, original_method)
+        with start_export(directory, True) as successor:
+            successor.publish_file("file", b"new")
+        raise ConnectionError
+
+    monkeypatch.setattr(claim.DestinationClaim, "_renew_periodically", lambda self: None)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.1)
+    directory = open_destination(f"memory://{tmp_path}", False)
+    original_method = getattr(MemoryFileSystem, method)
+    with pytest.raises(StepmarkError, match="taken over"), start_export(directory, False) as writer:
+        monkeypatch.setattr(MemoryFileSystem, method, fail_during_the_takeover)
+        if method == "rm_file":
+            writer.delete_files(["file"])
+        writer.publish_file("file", b"earlier")
+    assert directory.list_sizes() == {"file": len(b"new")}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/destination-claims.md")
