@@ -1015,13 +1015,23 @@ A model that wrote neither change has read both.
 | The audit's `lose_variable` accepts a failed job in place of its requested checkpoint | The old fault was wrong: a scheduled commit ends the job too, and no request can then succeed. The new one was looser, because any failure counted, and with `--keep-serving` no refused launch follows that would name the cause. **Tightened:** the status must name the variable. Seed 910,000 passes. |
 | `test_stored_job_resumes_to_the_same_bits` skips the Trainer with a `transformers` that the adapter refuses | Strict: no such job can run there, and with a supported version every case runs. **Tightened:** it also skipped supported versions with a fourth part, such as 5.27.0.post1. |
 
-That model [changed three tests](flaky-tests.md) itself, which nobody else has read:
+That model [changed three tests](flaky-tests.md) itself:
 
 | Test | Change |
 |---|---|
 | The audit's `read_archive` | It names the step whose output it reads, as `export` does. The check is unchanged. |
 | `test_slow_holder_is_read_only_if_no_other_has_a_fragment` | A clock for each thread replaces the sleeps. It asserts the exact fragments that are opened. |
 | `FragmentCluster` | Its servers run no periodic checks, which no test awaited, and close their gates. |
+
+Another model has since read them:
+
+| Test | Verdict |
+|---|---|
+| The audit's `read_archive` | As strict. It now accepts only a rollback or a continuation that keeps the step it reads. The checker still compares that step's state and output, and a rollback below it still fails the read. |
+| `test_slow_holder_is_read_only_if_no_other_has_a_fragment` | Stricter, and it fails if no read counts as slow. But both versions passed without the limit that a completed read sets. **Tightened:** the slow read waits for its peer, and the test now fails without that limit. |
+| `FragmentCluster` | As strict. No user awaits a periodic check or uses a server's gate after it. `test_scrub_finds_damage_that_nobody_reads` runs the scrub's thread in a real node. |
+
+That model changed two tests of `test_whole_termination.py`. [One message became two](bugs/late_launcher_denies_checkpoint.md), so they now forbid both.
 
 ## A moved constant
 
@@ -1031,3 +1041,4 @@ Another model read it: the test is otherwise unchanged.
 ## The remedy for a reduction over a listed wrapper
 
 The expected failure `test_reduction_of_a_listed_wrapper_must_be_listed` guessed the order of the names in the remedy. It now requires the whole list.
+Another model read it: it is stricter.

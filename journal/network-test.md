@@ -22,6 +22,4 @@ It found [a late record](bugs/late_record_breaks_next_archive.md), [a late renew
 
 - With `ulimit -n 38`, a launcher's search thread printed a traceback from a handshake.
 - By reading, a machine takes a `--join` entry for its own if that resolves to any of its addresses. A service address that every host has, or a cloned `/etc/hosts`, would make several machines the first host.
-- By reading, `rollback` now reaches for the archive's store also when its copy is older, and `--timeout` does not bound that.
-- By reading, an export's retry of a file does not check its claim again.
 - Not tried: Slurm's heartbeat, an empty machine on another job's former host, and names that change while the resolver is slow.

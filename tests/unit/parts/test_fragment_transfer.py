@@ -165,6 +165,7 @@ def test_slow_holder_is_read_only_if_no_other_has_a_fragment(storage, monkeypatc
     # Each thread's clock advances only in the slow read, so that load makes no other one slow.
     thread_time = SimpleNamespace(monotonic=lambda: getattr(clock, "now", 0.0))
     monkeypatch.setattr(download_module, "time", thread_time)
+    is_peer_complete = threading.Event()  # Its duration then sets the slow read's limit.
 
     @contextmanager
     def open_slowly(fragment, node_id):
@@ -173,10 +174,12 @@ def test_slow_holder_is_read_only_if_no_other_has_a_fragment(storage, monkeypatc
         with open_fragment(fragment, node_id) as (header, read_into):
 
             def read_slowly(buffer):
+                assert not is_slow or is_peer_complete.wait(60)
                 clock.now = thread_time.monotonic() + 0.05 * is_slow
                 read_into(buffer)
 
             yield header, read_slowly
+        is_peer_complete.set()
 
     source.open = open_slowly
     assert download_and_hash(source, stored) == hash_prefix(len(DATA))
