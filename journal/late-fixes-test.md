@@ -9,6 +9,7 @@ A tester, a model, read the fixes of [the network test](network-test.md) and [th
 | An export that is cut off at its manifest, with and without a successor | [A bug](bugs/export_retry_ignores_claim.md), now fixed |
 | `rollback --timeout 5` with a silent store | [A bug](bugs/rollback_ignores_timeout.md), now fixed |
 | A launcher that is paused until all others have exited | [A bug](bugs/late_launcher_denies_checkpoint.md), now fixed |
+| `next` of a `filter` that skips the first step | [Newly refused](bugs/collected_range.md), now fixed |
 
 The late record, the storage node's check of the lease, and the lost time of a failover were only read. No fault showed.
 

@@ -43,3 +43,6 @@ The test is `test_function_that_requests_batches_and_calls_the_job_is_recognized
 **A listed wrapper.** `reduce(step, enumerate(steps), 0)` with `enumerate` in `process_local` also gave 35, because any wrapper excused the callback.
 The trace now goes on until the requesting frame runs again. `next(map(...))` returns before the next request, and `reduce` or `sum(map(...))` does not.
 A call whose result is discarded is accepted. Such a job's first step runs with a trace function. The test is `test_reduction_of_a_listed_wrapper_must_be_listed`.
+
+The last tester, a model, found that this refused `while (step := next(filtered, None)) is not None` if a listed `filter` skipped the first step, also of a resume.
+A call of `next` now never counts as a reduction, at no cost. The test is the case `request_filtered_steps`.

@@ -47,7 +47,11 @@ class ConsumerTrace:
         if not self._is_tracing:
             self._frames.clear()
             return
-        self._requests = [(id(f), f.f_lasti) for f in self._frames[:1] if _is_call_result_used(f)]
+        self._requests = [
+            (id(frame), frame.f_lasti)
+            for frame in self._frames[:1]
+            if _is_call_result_used(frame) and not _is_calling_next(frame)
+        ]
         for frame in self._frames:
             frame.f_trace = self._handle_event
         sys.settrace(self._handle_event)
@@ -86,6 +90,18 @@ class ConsumerTrace:
 def _is_call_result_used(frame: FrameType) -> bool:
     later = (each for each in dis.get_instructions(frame.f_code) if each.offset > frame.f_lasti)
     return next((each.opname for each in later if each.opname != "CALL"), "") != "POP_TOP"
+
+
+def _is_calling_next(frame: FrameType) -> bool:
+    """It collects nothing, although it requests several batches if `filter` skips one."""
+    earlier = [each for each in dis.get_instructions(frame.f_code) if each.offset <= frame.f_lasti]
+    call = earlier[-1].positions
+    return any(
+        each.opname in ("LOAD_GLOBAL", "LOAD_NAME") and each.argval == "next"
+        for each in earlier
+        if call and each.positions
+        if (each.positions.lineno, each.positions.col_offset) == (call.lineno, call.col_offset)
+    )
 
 
 def _is_in_for_statement(frame: FrameType) -> bool:

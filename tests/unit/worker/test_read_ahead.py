@@ -150,6 +150,12 @@ def request_mapped_steps(steps):
     while next(mapped, None) is not None: pass  # noqa: E701  # fmt: skip
 
 
+def request_filtered_steps(steps):
+    filtered = filter(lambda _: False, steps)
+    while next(filtered, None) is not None:
+        pass
+
+
 def discard_mapped_steps(steps):
     list(map(lambda step: step, steps))  # noqa: C417
 
@@ -161,6 +167,8 @@ def discard_mapped_steps(steps):
         (lambda steps: functools.reduce(lambda total, _: total, enumerate(steps), 0), True),
         (lambda steps: sum(map(lambda step: step, steps)), True),  # noqa: C417
         (request_mapped_steps, False),
+        (request_filtered_steps, False),
+        (lambda steps: functools.reduce(lambda total, _: total, steps, next(iter([0]))), True),
         (discard_mapped_steps, False),
         (lambda steps: max(steps, key=lambda step: -step), True),
         (lambda steps: heapq.nlargest(2, steps, key=lambda step: -step), True),
