@@ -166,6 +166,36 @@ def test_ddp_with_a_static_graph_resumes_under_no_sync(
     check_resume(create_job, snapshot_step=snapshot_step, step_count=10)
 
 
+@pytest.mark.parametrize("is_syncing", [False, True])
+def test_static_graph_is_refused_after_an_exception_in_its_first_pass(process_group, is_syncing):
+    model = create_wrapper(nn.Linear(2, 1), static_graph=True)
+    take_snapshot([model])
+    model.require_backward_grad_sync = is_syncing
+    with model.module.weight.register_hook(lambda _: 1 / 0), pytest.raises(ZeroDivisionError):
+        model(torch.ones(2)).backward()
+    with pytest.raises(UsageError, match="exception in the first backward pass"):
+        model(torch.ones(2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ddp_static_graph_bucket_index")
+def test_hook_of_a_static_graph_gets_the_same_bucket_indexes_in_each_pass(process_group):
+    def record_index(_state, bucket):
+        passes[-1].append(bucket.index())
+        future = torch.futures.Future()
+        future.set_result(bucket.buffer())
+        return future
+
+    passes = []
+    module = nn.Sequential(nn.Linear(16, 16), nn.Linear(16, 16), nn.Linear(16, 1))
+    model = create_wrapper(module, static_graph=True, bucket_cap_mb=0.001)
+    model.register_comm_hook(None, record_index)
+    take_snapshot([model])
+    for _ in range(2):
+        passes.append([])
+        model(torch.ones(16)).backward()
+    assert passes[0] == passes[1]
+
+
 def test_uninitialized_lazy_module_is_refused_with_the_remedy():
     with pytest.raises(UsageError, match=r"\['weight'\].*run one forward pass"):
         take_snapshot([nn.LazyLinear(2)])

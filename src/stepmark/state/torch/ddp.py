@@ -18,6 +18,7 @@ from stepmark.state.torch.ddp_hooks import find_skippable_hook
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
 _fixed_wrappers: weakref.WeakSet[Any] = weakref.WeakSet()
+_wrappers_in_first_pass: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def prepare_wrapper(owner: Any) -> SimpleNamespace | None:
@@ -70,9 +71,16 @@ def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -
     skips the communication hook.
     """
     if hook := find_skippable_hook(wrapper):
-        hook.is_skipped = False  # An exception may have ended the previous pass.
-    if wrapper.require_backward_grad_sync or wrapper._static_graph_delay_allreduce_enqueued:
+        hook.is_skipped = False  # An exception may have ended the previous reduction.
+    # Activation checkpointing may call the model during the backward pass.
+    if wrapper in _wrappers_in_first_pass and torch._C._current_graph_task_id() == -1:
+        raise UsageError(
+            "DDP with static_graph=True cannot reduce gradients after an exception in the first "
+            "backward pass of a process; do not catch it, or pass static_graph=False"
+        )
+    if wrapper._static_graph_delay_allreduce_enqueued:
         return
+    is_syncing = wrapper.require_backward_grad_sync
     queue_callback = torch.autograd.Variable._execution_engine.queue_callback
     gradients: dict[Any, torch.Tensor | None] = {}
 
@@ -99,7 +107,10 @@ def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -
 
     def begin_pass(_gradients: object) -> None:
         if not wrapper._static_graph_delay_allreduce_enqueued:
-            queue_callback(hide_gradients)
+            _wrappers_in_first_pass.add(wrapper)
+            queue_callback(partial(_wrappers_in_first_pass.discard, wrapper))
+            if not is_syncing:
+                queue_callback(hide_gradients)
 
     # DDP passes all outputs through one node, which queues its callback and sets the flag.
     nodes = (getattr(leaf, "grad_fn", None) for leaf in tree_leaves(output))
