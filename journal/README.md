@@ -181,6 +181,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [coordinator-changes-test.md](coordinator-changes-test.md) | Notices, losses, formats and memory limits after the last fixes of the coordinator |
 | [remaining-changes-test.md](remaining-changes-test.md) | Milestones, requests, clock steps and late imports on real processes |
 | [state-changes-test.md](state-changes-test.md) | A test of the changes to the state and the worker, and the cost of trial restores |
+| [hooks-and-locks-test.md](hooks-and-locks-test.md) | A test of the skipped communication hook and of the trial's locks |
 | [adapter-changes-test.md](adapter-changes-test.md) | A test of the changes to the input, the adapters and the saving of modules |
 | [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
 | [flaky-tests.md](flaky-tests.md) | The causes of unexplained timeouts, and of loosened or flaky tests |
