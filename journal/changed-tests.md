@@ -1032,6 +1032,7 @@ Another model has since read them:
 | `FragmentCluster` | As strict. No user awaits a periodic check or uses a server's gate after it. `test_scrub_finds_damage_that_nobody_reads` runs the scrub's thread in a real node. |
 
 That model changed two tests of `test_whole_termination.py`. [One message became two](bugs/late_launcher_denies_checkpoint.md), so they now forbid both.
+A third model read them and the tightened test above. Both messages contain the forbidden words, and no assertion is lost.
 
 ## A moved constant
 
