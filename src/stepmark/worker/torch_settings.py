@@ -17,6 +17,18 @@ def disable_script_optimizer() -> None:
         call_after_import("torch", lambda: sys.modules["torch"]._C._jit_set_profiling_mode(False))
 
 
+def wrap_communication_hooks() -> None:
+    """Call it before the job's import. A DDP hook needs its wrapper with any process group."""
+
+    def install_wrapper() -> None:
+        if sys.modules["torch.distributed"].is_available():
+            from stepmark.state.torch.ddp_hooks import install_hook_wrapper
+
+            install_hook_wrapper()
+
+    call_after_import("torch.nn.parallel.distributed", install_wrapper)
+
+
 @contextmanager
 def disable_persistent_workers() -> Iterator[None]:
     """A DataLoader that is created in the block starts its processes for each pass.

@@ -2,6 +2,8 @@
 
 import argparse
 import copy
+import subprocess
+import sys
 from functools import partial
 from types import SimpleNamespace
 
@@ -177,23 +179,39 @@ def test_static_graph_is_refused_after_an_exception_in_its_first_pass(process_gr
         model(torch.ones(2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ddp_static_graph_bucket_index")
-def test_hook_of_a_static_graph_gets_the_same_bucket_indexes_in_each_pass(process_group):
-    def record_index(_state, bucket):
-        passes[-1].append(bucket.index())
-        future = torch.futures.Future()
-        future.set_result(bucket.buffer())
+@pytest.mark.parametrize("case", ["dense", "view", "sparse"])
+def test_hook_of_a_static_graph_gets_the_same_bucket_indexes_in_each_pass(process_group, case):
+    def record_bucket(_state, bucket):
+        parameter_ids = [id(parameter) for parameter in bucket.parameters()]
+        values = bucket.buffer().to_dense().tolist()
+        passes[-1].append((bucket.index(), bucket.is_last(), parameter_ids, values))
+        (future := torch.futures.Future()).set_result(bucket.buffer())
         return future
 
     passes = []
-    module = nn.Sequential(nn.Linear(16, 16), nn.Linear(16, 16), nn.Linear(16, 1))
-    model = create_wrapper(module, static_graph=True, bucket_cap_mb=0.001)
-    model.register_comm_hook(None, record_index)
+    embedding = nn.Embedding(2, 16, sparse=case == "sparse")
+    module = nn.Sequential(embedding, nn.Linear(16, 16), nn.Linear(16, 16), nn.Linear(16, 1))
+    model = create_wrapper(
+        module, static_graph=True, bucket_cap_mb=0.001, gradient_as_bucket_view=case == "view"
+    )
+    model.register_comm_hook(None, record_bucket)
     take_snapshot([model])
     for _ in range(2):
         passes.append([])
-        model(torch.ones(16)).backward()
+        model.zero_grad()
+        model(torch.tensor([1])).backward()
+    assert len(passes[1]) > 1
     assert passes[0] == passes[1]
+
+
+def test_communication_hooks_are_wrapped_without_init_process_group():
+    script = (
+        "from stepmark.worker.torch_settings import wrap_communication_hooks\n"
+        "wrap_communication_hooks()\n"
+        "import torch\n"
+        "assert torch.distributed._register_comm_hook.__name__ == 'register_skippable_hook'"
+    )
+    subprocess.run([sys.executable, "-c", script], check=True)
 
 
 def test_uninitialized_lazy_module_is_refused_with_the_remedy():

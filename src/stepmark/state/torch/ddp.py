@@ -68,10 +68,12 @@ def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -
     """A static graph's first backward pass in a process reduces, even under `no_sync`.
 
     A resumed job may begin there, so that reduction gets zeros in place of the gradients, and
-    skips the communication hook.
+    skips the communication hook. Outside `no_sync`, it would give each bucket the `index`,
+    `is_last` and `parameters` of the first one, so the hook gets replacements.
     """
     if hook := find_skippable_hook(wrapper):
-        hook.is_skipped = False  # An exception may have ended the previous reduction.
+        # An exception may have ended the previous reduction.
+        hook.is_skipped, hook.replacement_buckets = False, []
     # Activation checkpointing may call the model during the backward pass.
     if wrapper in _wrappers_in_first_pass and torch._C._current_graph_task_id() == -1:
         raise UsageError(
@@ -105,12 +107,23 @@ def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -
         for parameter, gradient in gradients.items():
             parameter.grad = gradient
 
+    def replace_buckets() -> None:
+        if not hook:
+            return
+        try:
+            hook.replacement_buckets = wrapper.reducer._get_zeros_like_grad_buckets()
+        except RuntimeError:  # A sparse bucket has no buffer before its first reduction.
+            hook.is_skipped = True  # This reduction then changes no gradient.
+            wrapper.reducer._delay_all_reduce()
+            hook.is_skipped = False
+            wrapper.reducer.prepare_for_backward([])
+            hook.replacement_buckets = wrapper.reducer._get_zeros_like_grad_buckets()
+
     def begin_pass(_gradients: object) -> None:
         if not wrapper._static_graph_delay_allreduce_enqueued:
             _wrappers_in_first_pass.add(wrapper)
             queue_callback(partial(_wrappers_in_first_pass.discard, wrapper))
-            if not is_syncing:
-                queue_callback(hide_gradients)
+            queue_callback(replace_buckets if is_syncing else hide_gradients)
 
     # DDP passes all outputs through one node, which queues its callback and sets the flag.
     nodes = (getattr(leaf, "grad_fn", None) for leaf in tree_leaves(output))

@@ -1,9 +1,9 @@
-"""Lets a reduction skip DDP's communication hook, which PyTorch cannot remove. It imports torch."""
+"""Wraps DDP's communication hook for a static graph's first reduction. It imports torch."""
 
 import functools
 import weakref
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
@@ -14,8 +14,13 @@ import torch.distributed as dist
 class SkippableHook:
     hook: Callable[[Any, Any], Any]
     is_skipped: bool = False
+    replacement_buckets: list[Any] = field(default_factory=list)
+    """The next calls get these buckets, in order, with the buffers of the reducer's buckets."""
 
     def __call__(self, state: object, bucket: Any) -> Any:
+        if self.replacement_buckets:
+            buffer, bucket = bucket.buffer(), self.replacement_buckets.pop(0)
+            bucket.set_buffer(buffer)
         if not self.is_skipped:
             return self.hook(state, bucket)
         future: Any = torch.futures.Future()
