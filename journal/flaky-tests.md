@@ -105,3 +105,13 @@ The acceptance tests keep their waits, because each asserts the result of one or
 | The memory faults' coverage check | Not looser. Its eight seeds still run, and each added one is checked too. |
 | The adapters' 240 s | Kept: four launches computed for 165 to 200 s on overloaded cores. The limit on idle time is stricter than the old timeout. |
 | `tests/known_bugs` skips an inconclusive script | Kept. Its scripts are all expected failures, so a skip hides no regression. |
+
+## The full CI beside other work
+
+On 579b9fe7, `scripts/test` passed all 7,843 tests while seven other models ran theirs, at a load average of 60 to 100 on 32 cores. It took 20 minutes.
+The other Python environments ran next, while 115 bug scripts raised the load to 120, and had 14 failures:
+
+- Ten unit tests failed after the disk had filled. Seven name that cause, and the other three lost holders of an upload.
+- `test_unequal_shares_are_read_once_in_each_epoch` exceeded its 90 s twice while it made progress. Alone on four cores it passes in 79 s for both
+  of its runs, and in 75 s on bc3e87d5.
+- In two teardowns, killed nodes had not exited after 90 s. Both began in the same second, so a stalled disk is likely, but it is not proven.

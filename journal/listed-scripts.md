@@ -19,6 +19,9 @@ On 3fab7d6e, shortly before 0.5.0, 182 of the 185 ran again: all but the three t
 only when repeated, because its SeaweedFS had not started within 90 s. `changed_failure_domains` was inconclusive, as described below.
 The five changed scripts of the next section hold there too.
 
+On f075bf79, with format 8, 206 ran again beside the full CI. 185 hold, one of them only when repeated, because its S3 server had not started.
+The other 21 are among those below: 15 are inconclusive, and 6 fail. The 115 scripts against 0.5.0 all hold on 6e70481c.
+
 ## Held on 0.4.0, and no longer as written
 
 Each follows from an intended change. The first five are inconclusive, and hold with the change in the table.
