@@ -43,7 +43,6 @@ from stepmark.worker.rank_variables import (
 from stepmark.worker.session import Session, get_cache_directory
 from stepmark.worker.startup import Startup
 from stepmark.worker.termination import call_job_function, observe_signal_handlers
-from stepmark.worker.torch_settings import wrap_communication_hooks
 from stepmark.worker.worker import run_function
 
 PRELOADED_MODULES = {"numpy": "numpy.random", "torch": "torch._dynamo"}
@@ -76,7 +75,6 @@ def main() -> None:
     preload_encryption(setup.config.credentials)
     begin_job_import(get_cache_directory(setup.config), file_lists)
     observe_setters()
-    wrap_communication_hooks()
     assert job.target
     try:
         with _freeze_loaded_objects(), forbid_rank_reads(job.workers), explain_missing_group():

@@ -22,6 +22,7 @@ from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 from stepmark.system_calls import create_memory_file
 from stepmark.worker import user_code
 from stepmark.worker.arithmetic import compute_arithmetic_digest
+from stepmark.worker.torch_settings import wrap_communication_hooks
 from stepmark.worker.user_code import GENERATED, LIBRARIES, Import, get_library_name, predict_import
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
@@ -51,6 +52,7 @@ class Program:
     ):
         self._log = os.fdopen(create_memory_file("stepmark-imports"), "rb")
         os.environ[user_code.IMPORT_LOG_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._log.fileno()}"
+        wrap_communication_hooks()  # It installs the import hook, which caches that variable.
         self._known_modules = set(sys.modules)
         """Those that Stepmark itself has loaded cannot affect the job's results."""
         self.function, entry_file = user_code.load_function(target, args)
