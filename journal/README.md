@@ -158,6 +158,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [time-profile.md](time-profile.md) | Where the main job's time goes with 480 ranks, beside the limit |
 | [time-profile-after-tails.md](time-profile-after-tails.md) | The same after the changes to the tails, with each target and what stands in its way |
 | [ten-nights.md](ten-nights.md) | Growth and slow moves after 10,000 checkpoints; the regressions of that profile |
+| [resume-fixes-cost.md](resume-fixes-cost.md) | What the fixes of resumes and hangs cost the main job |
 | [Repairs on slow links](repairs-on-slow-links.md) | Three losses during a notice, and 32 machines under faults |
 | [tails-comparison.md](tails-comparison.md) | Those changes beside 0.5.0, on the same 68 and ten machines |
 | [large-fleet.md](large-fleet.md) | The control plane on 500 machines |
