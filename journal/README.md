@@ -157,6 +157,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [preemptible-fleet.md](preemptible-fleet.md) | Where the time goes with states of gigabytes on 68 machines |
 | [time-profile.md](time-profile.md) | Where the main job's time goes with 480 ranks, beside the limit |
 | [time-profile-after-tails.md](time-profile-after-tails.md) | The same after the changes to the tails, with each target and what stands in its way |
+| [release-fleet-run.md](release-fleet-run.md) | The faults of that run again, before 0.6.0 |
 | [ten-nights.md](ten-nights.md) | Growth and slow moves after 10,000 checkpoints; the regressions of that profile |
 | [resume-fixes-cost.md](resume-fixes-cost.md) | What the fixes of resumes and hangs cost the main job |
 | [Repairs on slow links](repairs-on-slow-links.md) | Three losses during a notice, and 32 machines under faults |

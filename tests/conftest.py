@@ -2,6 +2,7 @@ import gc
 import multiprocessing
 import os
 import signal
+from contextlib import suppress
 
 import pytest
 
@@ -26,6 +27,8 @@ RUN_ORDER = (
 )
 """Directories and fixtures with long tests or groups. Short tests last let workers end together."""
 MAX_UNFROZEN_OBJECTS = 10_000
+MAX_RETAINED_FILE_BYTES = 64 << 10
+HAS_FAILED = pytest.StashKey[bool]()
 
 
 def pytest_addoption(parser):
@@ -82,6 +85,28 @@ def pytest_runtest_protocol():
     if len(gc.get_objects()) > MAX_UNFROZEN_OBJECTS:  # Such as a library that a test has imported.
         gc.freeze()
     return result
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item, call):
+    report = yield
+    item.stash[HAS_FAILED] = report.failed or item.stash.get(HAS_FAILED, False)
+    if call.when == "teardown" and not item.stash[HAS_FAILED] and "tmp_path" in item.funcargs:
+        delete_large_files(item.funcargs["tmp_path"])
+    return report
+
+
+def delete_large_files(directory):
+    """The tests write over 40 GB in CI.
+
+    With pytest's tmp_path_retention_policy, the next test would reuse the path, and modules that
+    this process has imported from it would lose their files.
+    """
+    for parent, _, names in os.walk(directory):
+        for path in (os.path.join(parent, name) for name in names):
+            with suppress(OSError):  # A thread or process of the test may still be exiting.
+                if os.lstat(path).st_size > MAX_RETAINED_FILE_BYTES:
+                    os.unlink(path)
 
 
 @pytest.fixture
