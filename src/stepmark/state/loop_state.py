@@ -112,6 +112,8 @@ class LoopState:
         lost_names: The undeclared variables that lack their values after the restore. It is
             complete once the loop has asked for its first batch.
         needs_trial: Whether a snapshot has `omitted_names` that the restored one lacked.
+        repeated_hooks: What `list_repeated_hooks` returned when the first step after the restored
+            snapshot first ran. The worker assigns it before the loop asks for its first batch.
     """
 
     @suspend_garbage_collection()
@@ -134,6 +136,7 @@ class LoopState:
         self.changed_names: list[str] = []
         self.lost_names: list[str] = []
         self.needs_trial = False
+        self.repeated_hooks: list[str] = []
         self.program = program
         self._omitted_names: set[str] = set()
         self._phase_names: set[str] = set()
@@ -317,6 +320,10 @@ class LoopState:
             self._saved_callables = {}
             owners = self._origins.list_owners(self._read_state().graph)
             check_callables(saved_callables, owners, self._is_release_accepted)
+
+    def list_repeated_hooks(self) -> list[str]:
+        """Call it after a step. Name the last snapshot's hooks that a module has more than once."""
+        return self._hook_tables.list_repeated_hooks()
 
     @suspend_garbage_collection()
     def capture_snapshot(self, cursor: object, metric_names: Iterable[str] = ()) -> Capture:
@@ -564,7 +571,7 @@ class LoopState:
         self._hook_tables = HookTables(owners, self._origins.find_path)
         for path, layout in self._saved_hook_layouts.items():
             if not self._hook_tables.restore_layout(
-                path, owners.get(path), layout, self._origins.objects
+                path, owners.get(path), layout, self._origins.objects, self.repeated_hooks
             ):
                 self.lost_names.append(f"state/{path}{HOOKS_SUFFIX}")
         if self._saved_digests is not None:

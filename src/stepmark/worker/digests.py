@@ -64,6 +64,8 @@ class Reference(msgspec.Struct, array_like=True):
     """Up to release 0.3.0, `sent` covered other `torch.distributed` collectives."""
     packed_epochs: list[str] = []
     """For each phase, the result of get_packed_epochs."""
+    repeated_hooks: list[str] = []
+    """The result of LoopState.list_repeated_hooks after the first of `steps`."""
 
 
 class DigestLog:

@@ -104,6 +104,7 @@ class ReplayCheck:
         is_checked = session.config.job.replay_check and "replay" not in accepted
         applies = is_checked and not self.is_input_changed
         self.reference_steps = {entry.step: entry for entry in reference.steps if applies}
+        self._repeated_hooks = reference.repeated_hooks if reference.steps else []
         self._log = DigestLog(session.digest_descriptor, session.generation)
         self._log_start_step: int | None = None
         self._restored_digests: dict[str, int] | None = None
@@ -135,6 +136,7 @@ class ReplayCheck:
     def record_restored_state(self, has_steps: bool) -> None:
         """Prepare `check_restored_state`, unless a repeated step will compare the state."""
         session = self._session
+        self._state.repeated_hooks = self._repeated_hooks
         is_compared = has_steps and any(entry.state for entry in self.reference_steps.values())
         is_waived = SETUP_CHANGE in session.accepted_changes or not session.config.job.replay_check
         if session.step and not is_waived and (self._is_program_changed or not is_compared):
@@ -228,6 +230,8 @@ class ReplayCheck:
         if (index := digests.step - pending.step) >= MAX_REFERENCE_STEPS:
             return
         steps[index:] = [digests]
+        if index == 0:
+            self._next_reference.repeated_hooks = self._state.list_repeated_hooks()
 
         def send_reference(state_digests: dict[str, int] | None = None) -> None:
             if state_digests is not None:

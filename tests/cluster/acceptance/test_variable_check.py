@@ -194,3 +194,29 @@ def test_reduction_of_a_listed_wrapper_must_be_listed(cluster, write_job):
     job = job.replace("total + step, steps", "total + step[1], enumerate(steps)")
     cluster.run(write_job(job), exit_code=1, **OPTIONS)
     assert 'process_local=["enumerate", "<comprehension>"]' in cluster.read_log()
+
+
+HOOK_JOB = """
+import torch
+
+def double_output(module, inputs, output):
+    return 2 * output
+
+def train(worker):
+    first, second, is_added = torch.nn.Identity(), torch.nn.Identity(), False
+    for step in worker.steps([first, second], range(8), process_local=["is_added"]):
+        if step in (0, 4):
+            first.register_forward_hook(double_output)
+        if not is_added:
+            is_added = bool(second.register_forward_hook(double_output))
+    print(f"factors: {first(1)} and {second(1)}")
+"""
+
+
+def test_resume_keeps_both_hooks_only_if_its_first_step_has_added_the_second(cluster, write_job):
+    pytest.importorskip("torch")
+    cluster.run(target := write_job(HOOK_JOB), **OPTIONS)
+    run_command("rollback", "--dir", cluster.run_dir, "--step", 4)
+    assert re.findall("factors: .*", cluster.run(target, **OPTIONS).read_log())[-1] == (
+        "factors: 4 and 2"
+    )

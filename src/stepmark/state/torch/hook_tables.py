@@ -8,7 +8,7 @@ import operator
 import sys
 import weakref
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from types import FunctionType, MethodType
 from typing import Any, SupportsIndex
 
@@ -65,6 +65,8 @@ class HookTables:
         }
         self._restored_ids: set[int] = set()
         self.restored_hooks: list[_RestoredHook] = []
+        self._added_hooks: dict[str, tuple[dict[int, Any], Any]] = {}
+        """By name, the table and each function or method that the last layouts have added."""
 
     def describe_layouts(
         self, owners: dict[str, Any], saved_objects: Iterable[Any]
@@ -85,15 +87,41 @@ class HookTables:
                 live_tables = [vars(module)[name] for name in names]
                 if all(_count_live_handles(t) <= handle_counts[id(t)] for t in live_tables):
                     layouts[path] = {name: entries or [] for name, entries in layout.items()}
+        self._added_hooks = {
+            _name_hook(path, name, entry): (table, _unwrap_hook(table[entry.hook_id]))
+            for path, saved_layout in layouts.items()
+            for name, entries in saved_layout.items()
+            for table in [vars(owners[path])[name]]
+            for entry in entries
+            if entry.index is None
+        }
         return layouts
+
+    def list_repeated_hooks(self) -> list[str]:
+        """Name the added hooks of the last layouts that their module now has more than once."""
+        return [
+            name
+            for name, (table, hook) in self._added_hooks.items()
+            if list(map(_unwrap_hook, table.values())).count(hook) > 1
+        ]
 
     def list_initial_hooks(self, path: str) -> list[Any]:
         return self._hooks.get(path, [])
 
     def restore_layout(
-        self, path: str, module: Any, layout: HookLayout, objects: dict[str, Any]
+        self,
+        path: str,
+        module: Any,
+        layout: HookLayout,
+        objects: dict[str, Any],
+        repeated_hooks: Collection[str],
     ) -> bool:
-        """`objects` are by origin. Return False if a changed program lacks one of the hooks."""
+        """Return False if a changed program lacks one of the hooks.
+
+        Args:
+            objects: By origin.
+            repeated_hooks: The result of `list_repeated_hooks` when the next step first ran.
+        """
         initial = self._initial.get(path, _NO_TABLES)
         if id(module) in self._restored_ids:  # It has several key paths.
             return True
@@ -113,7 +141,8 @@ class HookTables:
                 hook_id: Any = entry.hook_id
                 if entry.index is None:
                     hook, options = _find_hook(entry, objects), tuple(entry.options)
-                    if sources[tuple(entry.source)] == 1:  # Otherwise the steps accumulate it.
+                    is_repeated = _name_hook(path, name, entry) in repeated_hooks
+                    if sources[tuple(entry.source)] == 1 and not is_repeated:
                         self.restored_hooks.append(hook := _RestoredHook(table, hook_id, hook))
                 else:
                     hook, (initial_id, (_, options)) = (
@@ -180,6 +209,10 @@ def _select_hooked_modules(owners: dict[str, Any]) -> dict[str, Any]:
         if "_modules" in (fields := getattr(owner, "__dict__", {}))
         if any(map(fields.get, OPTION_TABLES))
     }
+
+
+def _name_hook(path: str, table_name: str, entry: HookEntry) -> str:
+    return " ".join([path, table_name, *entry.source])
 
 
 def _unwrap_hook(hook: Any) -> Any:
