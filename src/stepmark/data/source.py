@@ -55,6 +55,7 @@ class InputContext:
         job_ranks: The job's rank for each `rank`, if only some of its ranks take part.
         file_lists: None outside a worker.
         is_own_checkpoint: This launch has committed the checkpoint.
+        is_last_snapshot: In get_cursor, returns whether the loop stops or ends with this snapshot.
     """
 
     rank: int
@@ -75,6 +76,7 @@ class InputContext:
     job_ranks: tuple[int, ...] = ()
     file_lists: FileListStore | None = None
     is_own_checkpoint: bool = False
+    is_last_snapshot: Callable[[], bool] = lambda: False
 
 
 class BatchSource(Protocol[BatchT]):

@@ -387,6 +387,7 @@ class StepLoop(Generic[BatchT]):
             accepted_changes=session.accepted_changes,
             check_dataset_consent=self._consent.check_dataset_consent,
             create_origin_finder=self._state.create_origin_finder,
+            is_last_snapshot=self._is_last_snapshot,
         )
         self._source.open(context)
         fingerprint = self._source.get_fingerprint() | describe_rules_version()
@@ -400,6 +401,10 @@ class StepLoop(Generic[BatchT]):
             settings["last_phase"] = str(self.is_last_phase)
         self._compare_with_first_rank(fingerprint | settings)
         return fingerprint
+
+    def _is_last_snapshot(self) -> bool:
+        machine = self._session.machine
+        return machine.is_at_end() or bool(machine.pending and machine.pending.held)
 
     def _start_source(self, cursor: object) -> None:
         source, machine = self._source, self._session.machine

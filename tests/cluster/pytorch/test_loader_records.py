@@ -1,6 +1,7 @@
 """TorchLoader's resume compares the records that its dataset holds or maps."""
 
 import os
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -201,33 +202,48 @@ def test_change_outside_the_sample_is_refused_also_after_a_recovery(save_file, m
         Run(create_options(1), 6, recovery.snapshot).read_until(7)
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "mapping",
-        pytest.param(
-            "files",
-            marks=pytest.mark.xfail(
-                strict=True, raises=MismatchError, reason="written_named_file_is_refused"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("kind", ["mapping", "files"])
 def test_step_may_write_to_a_file_outside_the_sample(save_file, monkeypatch, kind):
     def create_options():
         source = np.load(path, "r") if kind == "mapping" else [other, path, *[other] * 98]
         return {"dataset": Records(IDS, source=source)}
 
-    def write_file(step):
-        change_time = path.stat().st_ctime_ns
-        while path.stat().st_ctime_ns == change_time:
-            np.load(path, "r+")[1500] = step
-
     path = save_file(np.arange(200_000))
     (other := path.with_name("other")).write_text("")
     monkeypatch.setattr(record_variables, "MAX_MAPPED_BYTES", 64)
-    (run := Run(create_options())).read_until(5, write_file)
+    run = Run(create_options(), is_last_snapshot=lambda: True)
+    run.read_until(5, lambda step: write_element(path, step))
     assert Run(create_options(), 5, run.snapshot).read_until(6)[0][0] == [10, 11]
+
+
+def write_element(path, value):
+    """A change time can lag the clock by one tick."""
+    start_time = time.time()
+    while path.stat().st_ctime <= start_time:
+        np.load(path, "r+")[1500] = value
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="written_named_file_is_refused")
+def test_launch_accepts_a_first_write_that_follows_the_checkpoint(save_file):
+    options = {"dataset": Records(IDS, source=(path := save_file(np.arange(2000))))}
+    snapshot = take_snapshot_at(options, 5)
+    Run(options, 5, snapshot).read_until(6, lambda step: write_element(path, step))
+    Run(options, 5, snapshot).read_until(6)
+
+
+def test_recovery_finds_a_write_that_the_scans_before_it_have_not_reached(save_file, monkeypatch):
+    path = save_file(np.arange(200_000))
+    (other := path.with_name("other")).write_text("")
+    options = {"dataset": Records(IDS, source=[other, path, *[other] * 98])}
+    monkeypatch.setattr(record_variables, "_SCAN_SECONDS", -1)  # Each scan reads one file.
+    (run := Run(options)).read_until(5, lambda step: write_element(path, step))
+    with pytest.raises(MismatchError, match=r"process_local=\['dataset.source'\]"):
+        Run(options, 5, run.snapshot)
+    context = {"is_own_checkpoint": True, "saved_fingerprint": {"loader": "torchdata 1"}}
+    recovery = Run(options, 5, run.snapshot, **context)
+    recovery.source.get_cursor()
+    recovery.read_until(6)
+    assert Run(options, 6, recovery.snapshot).read_until(7)[0][0] == [12, 13]
 
 
 @pytest.mark.parametrize("file_count", [2, 12])

@@ -213,6 +213,7 @@ class LoaderBatchReader:
             cursor.loader_state = self.save_loader_state()
             cursor.changes = self.monitor.compute_changes(self.compute_digests())
             cursor.values = self.monitor.save_values(cursor.changes.digests)
+            cursor.files_time = self.monitor.records.files_time
             self._forget_records(
                 {*cursor.changes.digests, *self.monitor.records.list_changed_files()}
             )

@@ -64,6 +64,7 @@ class LoaderCursor(msgspec.Struct):
             rank, the number of steps from the first position to its end.
         values: The result of VariableValues.save_values for `changes`.
         has_step_writes: Whether code outside the loader is known to have changed one of those.
+        files_time: That of RecordVariables, which a recovery keeps.
     """
 
     seeds: list[int]
@@ -88,6 +89,7 @@ class LoaderCursor(msgspec.Struct):
     epoch_ends: list[int] = []
     values: dict[str, tuple[bool, Any]] = {}
     has_step_writes: bool = False
+    files_time: float | None = None
 
 
 def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:

@@ -29,6 +29,7 @@ from stepmark.integrations.torch.loader_cursor import (
     locate_step,
 )
 from stepmark.integrations.torch.loader_variables import ITERATOR_NAME, Digests, is_declared
+from stepmark.integrations.torch.record_variables import get_variable_name
 from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
 from stepmark.integrations.torch.variable_monitors import list_changed_names
 from stepmark.protocol.text import join_names
@@ -61,7 +62,7 @@ class LoaderResume:
         self._report_trial = partial(context.report_progress, "verifying the loader's position")
         self._has_used_loader = False
         if context.is_own_checkpoint:
-            reader.monitor.records.keep_whole_digests(saved.record_digests or {})
+            reader.monitor.records.keep_whole_digests(saved.record_digests or {}, saved.files_time)
         self._target = self._map_position()
         self._state_digests = reader.monitor.compute_state_digests()
         self._uses_state = self._state_digests != reader.monitor.initial_state_digests
@@ -296,7 +297,7 @@ def describe_differences(variable_names: Iterable[str]) -> str:
         return ""
     return (
         f"these variables have other values: {join_names(names)} (if a new process may start one "
-        f"afresh, list it as in TorchLoader(..., process_local={names[:1]!r}))"
+        f"afresh, list it as in TorchLoader(..., process_local={[get_variable_name(names[0])]!r}))"
     )
 
 

@@ -6,6 +6,7 @@ Other constants may differ between processes, as a temporary path or a handle do
 import functools
 import itertools
 import os
+import time
 from collections.abc import Callable, Sized
 from contextlib import suppress
 from typing import Any, cast
@@ -27,13 +28,15 @@ from stepmark.integrations.torch.named_files import (
 )
 from stepmark.integrations.torch.table_digests import compute_table_digest, is_path, is_table
 from stepmark.integrations.torch.trial_process import ReportProgress
-from stepmark.integrations.torch.whole_files import WholeFileDigester
+from stepmark.integrations.torch.whole_files import WholeFileDigester, WriteScanner, list_rank_paths
 from stepmark.worker.user_code import is_job_module
 
 MAX_MAPPED_BYTES = 16 * 2**20
 """What each snapshot reads of all read-only arrays, which may be files of any size."""
 _FILES_SUFFIX = ".<file content>"
 _WHOLE_INFIX = ".<part "
+_SCAN_SECONDS, _LAST_SCAN_SECONDS = 0.005, 5.0
+"""How long a snapshot looks for writes outside the sample, and one after which no step follows."""
 _MIN_RECORD_COUNT = 16
 _MAX_RECORD_DEPTH = 3
 _NUMERIC_TYPES = (type(None), bool, int, float, bytes, np.number, np.bool_)
@@ -83,6 +86,10 @@ class RecordVariables:
             if array.nbytes > MAX_MAPPED_BYTES // len(self.mapped) and isinstance(array, np.memmap)
         }
         self._named_values |= mapped_files
+        self.files_time: float | None = None
+        """When the launch digested the files, if some of them are outside the sample."""
+        self._scanner = WriteScanner({})
+        self._is_last_snapshot: Callable[[], bool] = lambda: False
         watched = self._files | {name: list_all_paths(path) for name, path in mapped_files.items()}
         self._file_versions = {n: (paths, read_versions(paths)) for n, paths in watched.items()}
         table_digests: dict[int, int] = {}  # By id: the splits of a dataset share one table.
@@ -94,10 +101,10 @@ class RecordVariables:
 
     def digest_whole_files(self, context: InputContext) -> None:
         """A collective. A recovery compares no files, so it reads none."""
-        values, self._named_values = self._named_values, {}
+        self._is_last_snapshot = context.is_last_snapshot
         if context.is_own_checkpoint and context.saved_fingerprint:  # A new phase has none.
             return
-        paths = {name: list_all_paths(value) for name, value in values.items()}
+        paths = {name: list_all_paths(value) for name, value in self._named_values.items()}
         summary = b"%d" % compute_value_digest(
             [(len(p), self.digests[n]) for n, p in paths.items()]
         )
@@ -110,8 +117,9 @@ class RecordVariables:
         for name, variable_paths in paths.items():
             if (digest := digester.compute_digest(variable_paths)) is not None:
                 self.digests[f"{name}{_WHOLE_INFIX}{rank + 1} of {rank_count}>"] = digest
+        self._create_scanner(time.time())
 
-    def keep_whole_digests(self, saved: Digests) -> None:
+    def keep_whole_digests(self, saved: Digests, files_time: float | None) -> None:
         """Call it in a recovery. Keep the digest of each variable whose sample is unchanged."""
         self.digests |= {
             name: digest
@@ -119,6 +127,29 @@ class RecordVariables:
             if (sampled := get_sampled_name(name)) != name and sampled in saved
             if self.digests.get(sampled) == saved[sampled]
         }
+        # This machine's copy of the files may be newer than the launch.
+        times = [
+            change_time / 1e9
+            for name, (paths, versions) in self._file_versions.items()
+            if name in saved and len(paths) > 1
+            for _, change_time in versions
+        ]
+        if files_time is None or max(times, default=0) > files_time:
+            files_time = time.time()
+        self._create_scanner(files_time)
+
+    def _create_scanner(self, files_time: float) -> None:
+        """Cover the files of this rank's digests. `_file_versions` covers a short list."""
+        rank_paths = {}
+        for name in self.digests:
+            sampled_name, _, part = name.partition(_WHOLE_INFIX)
+            if part and sampled_name in self._files:
+                paths = list_all_paths(self._named_values[sampled_name])
+                number, rank_count = map(int, part.removesuffix(">").split(" of "))
+                if len(paths) > len(self._files[sampled_name]):
+                    rank_paths[sampled_name] = list_rank_paths(paths, number - 1, rank_count)
+        self._scanner = WriteScanner(rank_paths)
+        self.files_time = files_time if rank_paths else None
 
     def is_file(self, name: str) -> bool:
         name = get_sampled_name(name)
@@ -130,6 +161,9 @@ class RecordVariables:
         names += [
             n for n, (paths, old) in self._file_versions.items() if read_versions(paths) != old
         ]
+        if self.files_time is not None:
+            timeout = _LAST_SCAN_SECONDS if self._is_last_snapshot() else _SCAN_SECONDS
+            names += self._scanner.list_written_names(self.files_time, timeout)
         return names
 
     def _sample_mappings(self) -> Digests:
@@ -140,6 +174,11 @@ class RecordVariables:
 def get_sampled_name(name: str) -> str:
     """Return the name of the sample's digest, if `name` is that of the whole files' digest."""
     return name.partition(_WHOLE_INFIX)[0]
+
+
+def get_variable_name(name: str) -> str:
+    """Return what `process_local` needs for the digest `name`."""
+    return get_sampled_name(name).removesuffix(_FILES_SUFFIX)
 
 
 def _find_files(variables: dict[str, Any]) -> dict[str, list[str]]:

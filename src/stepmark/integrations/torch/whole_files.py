@@ -2,11 +2,13 @@
 
 import os
 import stat
+import time
+from collections import deque
 from collections.abc import Iterator
 
 import xxhash
 
-from stepmark.integrations.torch.named_files import is_newer_than_process
+from stepmark.integrations.torch.named_files import is_newer_than_process, read_versions
 from stepmark.integrations.torch.trial_process import ReportProgress
 
 MAX_RANK_BYTES = 4 * 2**30
@@ -45,9 +47,8 @@ class WholeFileDigester:
         return hasher.intdigest()
 
     def _generate_segments(self, paths: list[str]) -> Iterator[_Segment | None]:
-        """A rank takes whole files if there are many, so that it needs no size of the others."""
-        is_divided_by_file = len(paths) >= 4 * self._rank_count
-        own_paths = paths[self._rank :: self._rank_count] if is_divided_by_file else paths
+        own_paths = list_rank_paths(paths, self._rank, self._rank_count)
+        is_divided_by_file = len(own_paths) < len(paths)
         for index, path in enumerate(own_paths):
             size = 0
             try:
@@ -60,6 +61,33 @@ class WholeFileDigester:
             for number, offset in enumerate(range(0, size + 1, _SEGMENT_BYTES), index):
                 if is_divided_by_file or number % self._rank_count == self._rank:
                     yield path, offset, min(_SEGMENT_BYTES, size - offset)
+
+
+class WriteScanner:
+    """Finds the variables with a file that has changed. Each scan continues the previous one."""
+
+    def __init__(self, paths: dict[str, list[str]]) -> None:
+        self._files = deque((name, path) for name in paths for path in paths[name])
+        self._names: set[str] = set()
+
+    def list_written_names(self, start_time: float, timeout: float) -> list[str]:
+        """Read change times for at most `timeout` seconds, and compare them with `start_time`."""
+        deadline = time.monotonic() + timeout
+        for _ in range(len(self._files)):
+            name, path = self._files.popleft()
+            if name in self._names:
+                continue
+            self._files.append((name, path))
+            if any(change_time / 1e9 > start_time for _, change_time in read_versions([path])):
+                self._names.add(name)
+            if time.monotonic() > deadline:
+                break
+        return list(self._names)
+
+
+def list_rank_paths(paths: list[str], rank: int, rank_count: int) -> list[str]:
+    """A rank takes whole files if there are many, so that it needs no size of the others."""
+    return paths[rank::rank_count] if len(paths) >= 4 * rank_count else paths
 
 
 def _digest_segment(path: str, offset: int, length: int) -> bytes:
