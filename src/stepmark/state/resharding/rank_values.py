@@ -54,6 +54,7 @@ def remove_values(
     for key, (container, position) in entries.items():
         indexes = list_descendants(structure, [container.items[position]])
         origins[key] = {structure.origins[i] for i in indexes & structure.origins.keys()}
+        _check_submodules(structure, container.items[position], key)
         for table in structure.attributes:
             if table.owner in indexes and nodes[table.owner].kind == "object":
                 _check_attributes(structure, table, key, process_local)
@@ -75,6 +76,18 @@ def remove_values(
     kept_indexes |= list_descendants(structure, [structure.cursor, structure.global_generators])
     _remove_nodes(structure, previous_indexes - kept_indexes)
     return origins
+
+
+def _check_submodules(structure: Structure, value: Value, key: str) -> None:
+    """A module's node has a fourth item if the steps have changed its submodules."""
+    nodes: list[Any] = structure.nodes
+    indexes = list_descendants(structure, [value], follows_tables=False)
+    if any(nodes[index].kind == "module" and nodes[index].items[3:] for index in indexes):
+        raise MismatchError(
+            f"the steps have added, moved or removed submodules in state key {key!r}, but "
+            f"reshard[{key!r}] gets only a state_dict. If the module is equal on all ranks, list "
+            "it in replicated_keys instead. Otherwise keep the worker count"
+        )
 
 
 def _check_attributes(

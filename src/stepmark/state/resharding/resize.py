@@ -26,6 +26,7 @@ from stepmark.state.resharding.old_values import OldValues
 from stepmark.state.resharding.parts import OldParts, OldSnapshot
 from stepmark.state.resharding.rank_values import assign_value, find_live_entry, remove_values
 from stepmark.state.resharding.request import ResizeContext
+from stepmark.state.snapshot.format import Structure
 from stepmark.state.snapshot.origins import Origins
 
 if TYPE_CHECKING:
@@ -143,13 +144,11 @@ class Resize:
             from stepmark.state.resharding import dtensors
 
             dtensors.compare_replicas(rank, self._open_pairing)
-        for field in ("callables", "library_settings"):
-            values, expected = getattr(structure, field), getattr(template.structure, field)
-            if names := sorted(name for name, _ in values.items() ^ expected.items()):
-                raise MismatchError(
-                    f"the steps have changed the hooks or the setting of {names[0]!r} differently "
-                    f"on the old ranks 0 and {rank}; make that change on all ranks"
-                )
+        if differences := _list_code_changes(structure) ^ _list_code_changes(template.structure):
+            raise MismatchError(
+                f"the steps have changed the hooks or the setting of {min(dict(differences))!r} "
+                f"differently on the old ranks 0 and {rank}; make that change on all ranks"
+            )
         return {
             "cursor": snapshot.read_value(structure.cursor, self._origins.classes),
             "generators": digest_generators(snapshot.read_value(structure.global_generators)),
@@ -185,3 +184,13 @@ class Resize:
             pairing = Pairing(self._template, snapshot, self._broadcast_indexes)
             self._pairings[rank] = snapshot, pairing
         return self._pairings[rank]
+
+
+def _list_code_changes(structure: Structure) -> set[tuple[str, object]]:
+    """Return each name with its change. The ids of added hooks depend on the process."""
+    layouts = {
+        (path, (name, *((entry.index, *entry.source, *entry.options) for entry in entries)))
+        for path, layout in structure.hook_layouts.items()
+        for name, entries in layout.items()
+    }
+    return {*structure.callables.items(), *structure.library_settings.items(), *layouts}

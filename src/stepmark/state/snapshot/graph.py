@@ -387,7 +387,7 @@ class Graph:
 
         fields: dict[int, Any] = {id(module): read_fields(module) for module in added}
         if None in fields.values():
-            return []  # The restore reports the difference.
+            return [None]  # The restore reports the difference.
         self._added_fields |= fields
         outer = self._owner_ids, self._owner_packages, self.select_fields
         self.select_fields = functools.partial(self.select_added_fields, self)

@@ -219,3 +219,46 @@ def test_attribute_whose_initial_value_has_a_gradient_function_is_named():
     )
     with pytest.raises(MismatchError, match=r"a value for .*module\.penalty"):
         resize_ranks(parts, 3, create_state)
+
+
+class UnpicklableIdentity(nn.Identity):
+    def __getstate__(self):
+        raise TypeError
+
+
+@pytest.mark.parametrize("added_class", [None, nn.Tanh, UnpicklableIdentity])
+def test_module_in_reshard_is_refused_if_steps_have_changed_its_submodules(added_class):
+    def create_state(*_):
+        return {"model": create_layer()}
+
+    def change_model(state, *_):
+        state["model"].append(added_class()) if added_class else state["model"].pop(1)
+
+    parts = save_ranks(2, create_state, change_model)
+    with pytest.raises(MismatchError, match="removed submodules in state key 'model'"):
+        resize_ranks(parts, 3, create_state, create_functions=copy_first)
+    if added_class is not UnpicklableIdentity:
+        states = resize_ranks(parts, 3, create_state, replicated_keys=["model"])
+        assert [len(state["model"]) for state in states] == [3 if added_class else 1] * 3
+
+
+def test_hooks_that_steps_repeat_must_be_equal_on_the_old_ranks():
+    def double_output(module, inputs, output):
+        return 2 * output
+
+    def create_state(*_):
+        (model := nn.Identity()).register_forward_hook(double_output)
+        return {"model": model}
+
+    def resize_model(hooked_ranks):
+        def add_hook(state, rank, _):
+            if rank in hooked_ranks:
+                state["model"].register_forward_hook(double_output)
+
+        parts = save_ranks(2, create_state, add_hook)
+        states = resize_ranks(parts, 3, create_state, replicated_keys=["model"])
+        return [state["model"](1) for state in states]
+
+    assert resize_model([0, 1]) == [4] * 3
+    with pytest.raises(MismatchError, match="hooks or the setting of 'model' differently"):
+        resize_model([1])
