@@ -179,18 +179,55 @@ def test_contended_lock_is_acquired_although_another_is_never_released(monkeypat
     held_lock.release.assert_not_called()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial_leaves_condition_waiter")
-def test_trial_leaves_no_waiter_in_an_event_of_its_parent():
+@pytest.mark.parametrize("task_class", [threading.Thread, multiprocessing.context.ForkProcess])
+def test_trial_leaves_no_waiter_in_an_event_of_its_parent(task_class):
     """`set` waits until each counted waiter has woken."""
-    event = multiprocessing.Event()
+    event, is_waiting = multiprocessing.Event(), multiprocessing.RawValue("b", 0)
+
+    def wait_for_event():
+        sleep = time.sleep
+        time.sleep = lambda seconds: (setattr(is_waiting, "value", 1), sleep(seconds))
+        event.wait()
 
     def start_waiter(report_progress):
-        threading.Thread(target=event.wait, daemon=True).start()
-        wait_until(event._cond._sleeping_count.get_value)
+        task_class(target=wait_for_event, daemon=True).start()
+        while not (is_waiting.value or event._cond._sleeping_count.get_value()):
+            os.sched_yield()
+        return True
+
+    assert trial_process.run_trial(start_waiter, lambda done, total: None) is True
+    assert event._cond._sleeping_count.get_value() == event._cond._woken_count.get_value()
+
+
+def test_trial_wakes_when_its_parent_sets_an_event():
+    event = multiprocessing.Event()
+
+    def wait_twice(report_progress):
+        results = [event.wait(0.01)]
+        report_progress(1, 1)
+        return [*results, event.wait()]
+
+    assert trial_process.run_trial(wait_twice, lambda done, _: done and event.set()) == [
+        False,
+        True,
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial_leaves_condition_waiter")
+def test_trial_leaves_no_waiter_in_a_condition_of_its_parent():
+    condition = multiprocessing.Condition()
+
+    def wait_for_notification():
+        with condition:
+            condition.wait()
+
+    def start_waiter(report_progress):
+        threading.Thread(target=wait_for_notification, daemon=True).start()
+        wait_until(condition._sleeping_count.get_value)
         return True
 
     trial_process.run_trial(start_waiter, lambda done, total: None)
-    assert event._cond._sleeping_count.get_value() == event._cond._woken_count.get_value()
+    assert condition._sleeping_count.get_value() == condition._woken_count.get_value()
 
 
 def test_trial_ends_when_an_inherited_process_pool_fails(monkeypatch):

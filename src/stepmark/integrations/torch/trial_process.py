@@ -17,7 +17,7 @@ from functools import partial
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from multiprocessing.queues import Queue, SimpleQueue
-from multiprocessing.synchronize import SemLock
+from multiprocessing.synchronize import Event, SemLock
 from typing import Any, TypeVar
 
 import torch
@@ -34,6 +34,7 @@ Check = Callable[[ReportProgress], ResultT]
 # A library's thread pool may deadlock after a fork.
 _PROGRESS_TIMEOUT_SECONDS = 20.0
 _POLL_SECONDS = 0.5
+_EVENT_POLL_SECONDS = 0.001
 
 
 @dataclass(frozen=True)
@@ -87,6 +88,7 @@ def _run_check(check: Check[object], connection: Connection, lock_ids: set[int])
     torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
     _detach_descriptors(connection.fileno())
     send_result = partial(_send_result, connection, lock_ids - _detach_queue_semaphores())
+    Event.wait = _poll_event  # type: ignore[method-assign,assignment]
     threading.excepthook = partial(_handle_thread_error, send_result)
     try:
         result = check(lambda done, total: connection.send((done, total)))
@@ -96,6 +98,16 @@ def _run_check(check: Check[object], connection: Connection, lock_ids: set[int])
         result = f"the loader raised {error!r}"
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # PyTorch's handler raises.
     send_result(result)
+
+
+def _poll_event(event: Any, timeout: float | None = None) -> bool:
+    """Replaces Event.wait, because `set` blocks until each waiter wakes, even a killed one."""
+    start_time = time.monotonic()
+    while not event._flag.get_value():  # This takes no lock.
+        if timeout is not None and time.monotonic() - start_time >= timeout:
+            return bool(event.is_set())
+        time.sleep(_EVENT_POLL_SECONDS)
+    return True
 
 
 def _handle_thread_error(
