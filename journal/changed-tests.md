@@ -1043,3 +1043,8 @@ Another model read it: the test is otherwise unchanged.
 
 The expected failure `test_reduction_of_a_listed_wrapper_must_be_listed` guessed the order of the names in the remedy. It now requires the whole list.
 Another model read it: it is stricter.
+
+## The wait for a displaced original
+
+The setup `displace_original` lets a launch fail for lost fragments within three failure timeouts. That launch now [waits for 600 s](bugs/clone_displaces_original.md), which left two fragments of cancelled repairs on the clone.
+`test_job_fails_and_deletes_nothing_if_neither_disk_has_the_fragments` took their collection for a deletion. The setup now sets that timeout to 0 for its own launch, so every test starts from the same disks as before. No assertion has changed.

@@ -38,3 +38,10 @@ One of ten such restarts failed with `damaged beyond repair`, 50 ms into its gen
 **Third fix.** During its first failure timeout, a coordinator postpones a failure for lost fragments, and tries any duplicate that reports meanwhile. It starts no rank and no repair then.
 The first version let running repairs finish, and their objects, which only the clone had, made the original useless. The test is `test_restart_waits_for_a_displaced_original_that_starts_after_the_first_error`.
 A hopeless launch fails up to 5 s later. Nothing records that a displaced disk exists, so a longer wait would delay every such failure.
+
+**Fourth fix.** The record now keeps the earlier name of a renamed storage node, until that node reports that it lacks no fragment. While such a name is absent, the wait lasts 600 s, and `status` names it.
+A first version recorded the name only if the disk had made a backup. But an image of a running node knows the recorded process, and makes none.
+The tests are `test_restart_names_and_awaits_a_displaced_original_that_is_a_minute_late` and the three after it.
+
+**Its cost.** The record has one more field. A hopeless launch fails up to 600 s later if a node that lacks fragments has changed its name. The wait has a limit because the original may be gone, and nothing commits during it.
+A later original is tried by the next launch, and loses no fragment.

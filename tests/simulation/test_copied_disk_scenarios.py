@@ -1,5 +1,7 @@
 """One machine starts with a directory from a copy of the job."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
@@ -571,6 +573,10 @@ def test_older_clone_replaces_an_original_that_stays_away():
     cluster.run_to_end()
 
 
+def set_displaced_disk_timeout(seconds):
+    return patch("stepmark.coordinator.leader.DISPLACED_DISK_TIMEOUT_SECONDS", seconds)
+
+
 def displace_original(is_checkpoint_on_clone=False, has_repairs=True):
     """Return a cluster whose third disk has lost its fragments, with the original and its clone."""
     cluster = start_cluster(step_count=60)
@@ -584,7 +590,8 @@ def displace_original(is_checkpoint_on_clone=False, has_repairs=True):
         block_rewrites(cluster)
     cluster.relaunch_job()
     cluster.run_until(lambda: is_confirmed(clone))
-    cluster.run_for(3 * FAILURE_TIMEOUT)
+    with set_displaced_disk_timeout(0.0):  # A launch that lacks fragments fails before the crash.
+        cluster.run_for(3 * FAILURE_TIMEOUT)
     cluster.cut_power(*cluster.hosts)
     cluster.delete_fragments(damaged.disk, damaged.disk.fragments)
     cluster.hosts.append(original)
@@ -608,6 +615,54 @@ def test_restart_waits_for_a_displaced_original_that_starts_after_the_first_erro
     cluster.hosts.append(original)
     cluster.start(original)
     cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
+def test_restart_names_and_awaits_a_displaced_original_that_is_a_minute_late():
+    cluster, original, _ = displace_original()
+    cluster.hosts.remove(original)
+    cluster.relaunch_job()
+    cluster.run_for(60.0)
+    status = cluster.find_leader().get_status()
+    assert status.state == "waiting"
+    assert f"{original.name}-storage" in status.message
+    cluster.hosts.append(original)
+    cluster.start(original)
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
+def test_launch_in_which_a_clone_takes_the_identity_awaits_the_original():
+    cluster = start_cluster(step_count=60)
+    original, damaged, _ = cluster.list_hosts("storage")
+    start_older_clone(cluster, original)
+    cluster.cut_power(*cluster.hosts)
+    cluster.delete_fragments(damaged.disk, damaged.disk.fragments)
+    cluster.hosts.remove(original)
+    cluster.relaunch_job()
+    cluster.run_for(60.0)
+    assert cluster.find_leader().get_status().state == "waiting"
+    cluster.hosts.append(original)
+    cluster.start(original)
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
+def test_restart_fails_if_a_displaced_original_stays_away():
+    cluster, original, _ = displace_original()
+    cluster.hosts.remove(original)
+    cluster.relaunch_job()
+    with set_displaced_disk_timeout(30.0):
+        cluster.run_for(40.0)
+    assert "damaged beyond repair" in cluster.find_leader().get_status().message
+
+
+def test_record_drops_the_earlier_name_of_a_moved_disk():
+    cluster = start_cluster(step_count=200)
+    host = cluster.list_hosts("storage")[0]
+    cluster.cut_power(host)
+    host.name = f"new-{host.name}"
+    cluster.start(host)
+    cluster.run_until(lambda: is_confirmed(host))
+    cluster.run_until_step(cluster.get_committed_step() + 6)
+    assert cluster.checker.newest.membership.displaced_names == {}
 
 
 @pytest.mark.parametrize("expected_state", ["stopped", "failed"])

@@ -34,7 +34,6 @@ def test_disks_are_rebuilt_while_a_finished_job_is_served():
     assert cluster.checker.newest.outcome.state == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served_job_keeps_lost_vote")
 def test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain():
     cluster = start_cluster(storage_nodes=6, workers=6, colocated=True, step_count=10)
     cluster.run_to_end()
@@ -44,6 +43,50 @@ def test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain
         cluster.destroy_host(host)
         cluster.run_for(LONG_WAIT_SECONDS)
         assert set(cluster.checker.newest.voters) == expected_voters
+
+
+def serve_finished_job(machine_count):
+    cluster = start_cluster(storage_nodes=machine_count, workers=2, colocated=True, step_count=10)
+    cluster.run_to_end()
+    serve_job(cluster)
+    return cluster
+
+
+def exit_command(cluster, host):
+    """The kernel closes the connections, as after SIGINT or SIGKILL to the command."""
+    for process in (host.relay, *host.processes.values()):
+        cluster.crash_node(process)
+
+
+def test_lost_leader_of_a_served_job_loses_its_vote_until_it_returns():
+    cluster = serve_finished_job(6)
+    host = cluster.find_leader().host
+    cluster.cut_power(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert host.name not in list_voter_names(cluster)
+    assert cluster.find_leader().get_status().redundancy == 2
+    cluster.start(host)
+    cluster.run_until(lambda: host.name in list_voter_names(cluster))
+
+
+@pytest.mark.parametrize("includes_leader", [False, True])
+def test_serving_commands_that_exit_without_a_notice_keep_their_votes(includes_leader):
+    cluster = serve_finished_job(7)
+    hosts = [cluster.find_leader().host] if includes_leader else []
+    hosts += [host for host in cluster.hosts if host not in cluster.list_hosts("coordinator")]
+    for host in hosts[:3]:
+        exit_command(cluster, host)
+        cluster.run_for(LONG_WAIT_SECONDS)
+    assert len(cluster.checker.newest.voters) == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served_job_keeps_lost_vote")
+def test_serving_machine_whose_disk_is_deleted_after_its_exit_loses_its_vote():
+    cluster = serve_finished_job(6)
+    exit_command(cluster, cluster.hosts[-1])
+    cluster.destroy_host(cluster.hosts[-1])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert len(cluster.checker.newest.voters) == 5
 
 
 @pytest.mark.parametrize("roles", [("storage",), ("witness",)])

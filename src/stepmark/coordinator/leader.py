@@ -48,9 +48,14 @@ from stepmark.errors import CorruptionError, StepmarkError
 from stepmark.protocol.agent import AgentReport, Restore
 from stepmark.protocol.control import Command
 from stepmark.protocol.fingerprint import LIBRARY_MISMATCH
+from stepmark.protocol.text import join_names
+from stepmark.quorum.identities import find_displaced_names
 from stepmark.quorum.messages import FragmentsConfirmed, StorageReport
 from stepmark.quorum.proposer import Proposer
 from stepmark.quorum.record import Outcome
+
+DISPLACED_DISK_TIMEOUT_SECONDS = 600.0
+"""From a coordinator's start, lost fragments fail no launch while a displaced disk is absent."""
 
 
 class LeaderDecision(enum.Enum):
@@ -158,6 +163,15 @@ class Leader:
         """
         return self._decision.client_ids if self.get_outcome() else ()
 
+    def describe_displaced_disk_wait(self) -> str:
+        """Return an empty string unless a failure is postponed for a disk that the record names."""
+        if not (self._damage_message and (names := self._list_absent_displaced_nodes())):
+            return ""
+        return (
+            f"fragments are missing; waiting up to {DISPLACED_DISK_TIMEOUT_SECONDS:.0f} s for "
+            f"{join_names(names)}, because an older copy of a disk may have replaced the original"
+        )
+
     def compute_manifest_redundancy(self, domains: dict[int, str]) -> int:
         """Return how many domains can be lost with every file left. domains omits bad nodes."""
         holders = self._proposer.find_manifest_holders(self._context.registry.storage)
@@ -237,7 +251,8 @@ class Leader:
         record, registry = self.record, self._context.registry
         self._operations.discard_ended_requests(record)
         is_ending, is_archiving = self._outcome is not None, self.archive.is_pending(record)
-        self._membership.observe_nodes(now, record, registry.get_acceptors())
+        lost = registry.silent_machines if record.outcome and self.drains.is_served() else set()
+        self._membership.observe_nodes(now, record, registry.get_acceptors(), lost)
         absent = self._membership.recently_absent
         plan = self.drains.update_plan(
             now,
@@ -455,7 +470,10 @@ class Leader:
             if self._duplicate:
                 return
             # A displaced disk may have yet to connect. The wait would block an evacuation.
-            may_connect = now - registry.start_time < self._context.config.failure_timeout
+            timeout = self._context.config.failure_timeout
+            if self._list_absent_displaced_nodes():
+                timeout = max(timeout, DISPLACED_DISK_TIMEOUT_SECONDS)
+            may_connect = now - registry.start_time < timeout
             if may_connect and self._must_stop:
                 self._end_job("stopped")
                 return
@@ -463,6 +481,12 @@ class Leader:
                 self._damage_message = message
                 return
         self._decision.fail_launch(self.record, message, bool(self.group and self.group.is_running))
+
+    def _list_absent_displaced_nodes(self) -> list[str]:
+        registry = self._context.registry
+        reports = (*registry.duplicates.values(), *registry.list_job_disks().values())
+        live = {report.info.name for report in reports}
+        return sorted(set(find_displaced_names(self.record, registry.storage).values()) - live)
 
     def _list_spares(self) -> list[int]:
         keys = self.group.list_unassigned_agents() if self.group else self._context.registry.agents

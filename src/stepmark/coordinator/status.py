@@ -212,8 +212,8 @@ def _get_state(
         if error:
             return "waiting", f"the job has {outcome.state}; {progress}: {error}"
         return "running", f"the job has {outcome.state}; {progress}"
-    if quorum_message:
-        return "waiting", quorum_message
+    if message := quorum_message or leader.describe_displaced_disk_wait():
+        return "waiting", message
     if leader.evacuation.is_waiting:
         return "running", "moving the data and votes of the machines that got SIGTERM"
     preparing: JobState = "recovering" if leader.record.checkpoints else "starting"

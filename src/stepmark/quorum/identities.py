@@ -73,8 +73,29 @@ def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport])
         for node in names
     }
     return record.replace_membership(
-        node_names=names, node_locations=locations, former_names=_list_former_names(record, names)
+        node_names=names,
+        node_locations=locations,
+        former_names=_list_former_names(record, names),
+        displaced_names=find_displaced_names(record, nodes),
     )
+
+
+def find_displaced_names(
+    record: ControlRecord, nodes: Mapping[int, StorageReport]
+) -> dict[int, str]:
+    """Return the earlier name of each renamed node, until it has shown that it lacks no fragment.
+
+    Its disk may be an older clone, whose original still has the fragments under that name.
+    """
+    names = record.membership.node_names
+    displaced = {n: name for n, name in record.membership.displaced_names.items() if n in names}
+    for node, report in nodes.items():
+        if has_other_name(record, report):
+            if displaced.get(node, report.info.name) == report.info.name:
+                displaced[node] = names[node].removeprefix(FORMER_NAME_PREFIX)
+        elif report.confirmed and not (report.is_catching_up or report.missing_keys):
+            displaced.pop(node, None)
+    return displaced
 
 
 def _list_former_names(record: ControlRecord, names: Mapping[int, str]) -> tuple[str, ...]:

@@ -401,6 +401,8 @@ class MembershipSection(Struct, frozen=True, omit_defaults=True, kw_only=True):
     """Where each node of node_names has last reported from."""
     former_names: tuple[str, ...] = ()
     """Those that node_names has dropped last, other than by `stepmark drain`."""
+    displaced_names: dict[int, str] = field(default_factory=dict)
+    """The earlier name of each renamed node that may lack fragments, as an older clone does."""
     drains: tuple[Drain, ...] = ()
     coordinators: CoordinatorSet = field(default_factory=CoordinatorSet)
 
