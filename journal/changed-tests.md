@@ -1048,3 +1048,8 @@ Another model read it: it is stricter.
 
 The setup `displace_original` lets a launch fail for lost fragments within three failure timeouts. That launch now [waits for 600 s](bugs/clone_displaces_original.md), which left two fragments of cancelled repairs on the clone.
 `test_job_fails_and_deletes_nothing_if_neither_disk_has_the_fragments` took their collection for a deletion. The setup now sets that timeout to 0 for its own launch, so every test starts from the same disks as before. No assertion has changed.
+
+## Indirect libraries in a recovery
+
+`test_recovery_does_not_compare_the_dependencies_of_libraries` required [a wrong result](bugs/recovery_accepts_other_dependency.md). One test now requires the error,
+and another the earlier result with `--allow-change dependencies`.

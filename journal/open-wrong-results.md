@@ -18,6 +18,8 @@ Names omit `test_`.
 | Steps that are read ahead | [Tried](bugs/collected_range.md). `[f(step) for step in steps]` is exact or not according to what `f` does. | `steps_that_a_comprehension_with_a_call_collects_are_refused` |
 | A program that is edited before its first run | An editor [looks like a child that generates it](bugs/generated_program_fails_recovery.md). | `program_that_is_edited_before_its_first_run_is_compared` |
 | A hook that an extension adds a second time | Without a reference step, it [looks like a hook that each process adds once](bugs/second_equal_hook_replaces_restored.md). | `first_step_may_add_a_hook_for_the_second_time` |
+| An extension, a file that is only read, or a late import's kernels | [Tried in part](bugs/uncompared_inputs.md): builds differ in their bytes, and a late digest hangs forked children. | `changed_extension_of_the_job_is_compared`, `kernels_of_a_late_import_of_torch_are_compared`, `changed_validation_dataset_is_refused_by_the_next_launch` |
+| Accelerate's end of an epoch | [Not tried](bugs/accelerate_misses_epoch_end.md). It changes the bits of stored jobs. | `accumulation_ends_with_the_epoch` |
 | Files behind a `TorchLoader` | Which files a dataset opens is known only by [running it for every record](bugs/torch_loader_accepts_changed_data.md), with its effects. Hashing all bytes of the named files is possible, but costs an epoch's reads at each launch, and was not built. | `change_of_a_file_that_no_variable_names_is_refused` |
 | Reordered layers | [Tried](bugs/reordered_list_exchanges_values.md). Both orders have the same initial state. | `layers_that_a_changed_index_selects_keep_their_values` |
 | A shard that a child adds, or one at a URL | [Tried](bugs/rewritten_dataset_omits_new_shards.md) for every writer, which ended a healthy job. | `shard_that_a_child_process_of_a_step_adds_is_read_or_refused` |

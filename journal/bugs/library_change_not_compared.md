@@ -7,7 +7,7 @@ Status: closed, except for the libraries of a program that `subprocess` starts
 - **Cause.** Release 0.3.0 compared only NumPy, SciPy, PyTorch and JAX, and 0.4.0 only what the job's files import.
 - **Fix.** Each snapshot also has the version of every other library in `sys.modules`, apart from those that were loaded before
   the job. A launch compares them until its first commit. Stored logs lack these keys, and new keys are accepted.
-- **Rejected.** Comparing them in later recoveries. A rank that moves to a machine with another `certifi` would end the job.
+- **Rejected.** Comparing them in later recoveries. A rank that moves to a machine with another `certifi` would end the job. That was [reversed later](recovery_accepts_other_dependency.md).
 - **Tests.** `test_version_of_a_dependency_of_a_library_is_compared` in `tests/unit/worker/test_program.py`, and its neighbours.
 - **Cost.** A resume after any upgrade needs `--allow-change dependencies`, also if it cannot affect the result. A worker's first
   snapshot or restore takes 0.15 s more with the 37 libraries that `Trainer`, pandas and scikit-learn load, and later ones 1 ms (measured once).

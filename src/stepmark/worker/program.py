@@ -62,6 +62,8 @@ class Program:
         self.has_changed = False
         """Whether an import differs from the checkpoint's, and --allow-change accepted that."""
         self.allowed_changes = allowed_changes
+        self._command_changes = frozenset(allowed_changes)
+        """Unlike `allowed_changes`, they do not expire at the launch's first commit."""
         self.is_recovery = False
         self._imports: dict[str, Import] = {}
         """Of this process and its children."""
@@ -150,8 +152,8 @@ class Program:
                 name = library
                 text = f"{name} is {actual.fingerprint}, expected {expected.fingerprint}"
             if key.startswith(user_code.DEPENDENCY_PREFIX):
-                if self.is_recovery:  # A spare's other `certifi` must not end the job.
-                    continue
+                if self.is_recovery and self._command_changes & {name, DEPENDENCIES_SETTING}:
+                    continue  # The machines may differ for as long as the command runs.
                 name = name if name in self.allowed_changes else DEPENDENCIES_SETTING
             if name in self.allowed_changes:
                 self.has_changed = True

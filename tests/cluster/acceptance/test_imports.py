@@ -88,3 +88,23 @@ def test_stale_bytecode_of_a_file_with_the_same_size_and_time_does_not_run(clust
     path.write_text(source.replace("old", "new"))
     os.utime(path, (1, 1))
     assert cluster.run(target, workers=1, storage_nodes=3).read_output() == b"new"
+
+
+VALIDATION_JOB = """
+import stepmark
+
+def train(worker):
+    validation = stepmark.Loader(stepmark.JsonlDataset(worker.args[0]), batch_size=4)
+    for step in worker.steps({}, range(8)):
+        if step % 4 == 3:
+            worker.emit(b"%d " % sum(sum(batch.records) for batch in validation))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uncompared_inputs")
+def test_changed_validation_dataset_is_refused_by_the_next_launch(cluster, tmp_path):
+    target, path = write_job(tmp_path, VALIDATION_JOB), tmp_path / "validation.jsonl"
+    path.write_text("1\n")
+    cluster.run(target, path, exit_code=75, workers=1, storage_nodes=3, stop_at_step=4)
+    path.write_text("100\n")
+    cluster.run(target, path, exit_code=1, workers=1, storage_nodes=3)

@@ -1,11 +1,13 @@
 """Accelerate divides the work between the ranks, or the job is refused."""
 
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 import stepmark
 from stepmark.errors import UsageError
+from tests.cluster.pytorch.local_loop import LocalLoop
 
 torch = pytest.importorskip("torch")
 data_loader = pytest.importorskip("accelerate.data_loader")
@@ -56,3 +58,26 @@ def test_wrapper_that_selects_the_batches_itself_is_refused(monkeypatch, class_n
     )
     with pytest.raises(UsageError, match="dispatch_batches=False"):
         TorchLoader(loader)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="accelerate_misses_epoch_end")
+def test_accumulation_ends_with_the_epoch(monkeypatch):
+    from accelerate import Accelerator, DataLoaderConfiguration, state
+
+    from stepmark.integrations.torch import TorchLoader
+
+    for cls in (state.PartialState, state.AcceleratorState, state.GradientState):
+        monkeypatch.setattr(cls, "_shared_state", {})
+    configuration = DataLoaderConfiguration(use_stateful_dataloader=True)
+    accelerator = Accelerator(
+        cpu=True, gradient_accumulation_steps=2, dataloader_config=configuration
+    )
+    loader = accelerator.prepare(torch.utils.data.DataLoader(range(3)))
+    loop, sync_flags = LocalLoop(None, {}, TorchLoader(loader), None, None), []
+    with closing(loop):
+        while not loop.is_at_end():
+            loop.begin_step()
+            with accelerator.accumulate():
+                sync_flags.append(accelerator.sync_gradients)
+            loop.end_step()
+    assert sync_flags == [False, True, True]

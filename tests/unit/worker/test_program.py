@@ -1,5 +1,6 @@
 """A resume compares every file of the job and every numerical library that a rank has imported."""
 
+import importlib.util
 import os
 import py_compile
 import shutil
@@ -7,6 +8,7 @@ import subprocess
 import sys
 import textwrap
 import zipfile
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -267,9 +269,43 @@ def test_error_type_tells_the_leader_that_only_libraries_differ(tmp_path):
     assert upgrade_dependency_after_a_run(tmp_path, body).run() == LIBRARY_MISMATCH
 
 
-def test_recovery_does_not_compare_the_dependencies_of_libraries(tmp_path):
-    body = "import cleaning, __main__\n__main__.program.is_recovery = True\nrestore()"
-    assert upgrade_dependency_after_a_run(tmp_path, body).run() == UNCHANGED
+RECOVERY_BODY = """
+import cleaning, __main__
+__main__.program.allowed_changes, __main__.program.is_recovery = (), True
+try: restore()
+except Exception as error: print(type(error).__name__, error); sys.exit()
+"""
+
+
+def test_recovery_moves_a_rank_whose_machine_has_another_dependency(tmp_path):
+    result = upgrade_dependency_after_a_run(tmp_path, RECOVERY_BODY).run()
+    assert result.startswith("DataError") and "dependency is 2.0, expected 1.0" in result
+
+
+@pytest.mark.parametrize("setting", ["dependency", "dependencies"])
+def test_allowed_dependency_may_differ_in_each_recovery_of_the_command(tmp_path, setting):
+    assert upgrade_dependency_after_a_run(tmp_path, RECOVERY_BODY).run(setting) == UNCHANGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uncompared_inputs")
+def test_changed_extension_of_the_job_is_compared(tmp_path):
+    project = Project(tmp_path, "restore()\nimport native")
+    source = Path(importlib.util.find_spec("xxhash._xxhash").origin)
+    project.write("job/native/__init__.py", "from . import _xxhash")
+    extension = Path(shutil.copy(source, project.directory / "job/native"))
+    project.run()
+    extension.write_bytes(source.read_bytes() + b"another build")
+    assert project.run() != UNCHANGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uncompared_inputs")
+def test_kernels_of_a_late_import_of_torch_are_compared(tmp_path, monkeypatch):
+    pytest.importorskip("torch")
+    body = "restore()\nimport torch, __main__\nprint(__main__.program.environment['arithmetic'])"
+    project = Project(tmp_path, body)
+    first_result = project.run()
+    monkeypatch.setenv("ATEN_CPU_CAPABILITY", "default")
+    assert project.run() != first_result
 
 
 RUN_SCRIPT = "subprocess.check_call([sys.executable, 'job/script.py'])"
