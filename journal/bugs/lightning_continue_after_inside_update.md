@@ -22,4 +22,4 @@ applies them before its own, so the result equals that of a job that never stopp
 **Test.** `test_job_continues_after_a_stop_inside_an_update_with_other_callbacks`. The script holds.
 
 **Cost.** That checkpoint has up to `accumulate_grad_batches - 1` batches, and that step has two updates. Hugging Face's Trainer with a stop in
-`on_substep_end` was not tried.
+`on_substep_end` has [its own file](trainer_continue_after_inside_update.md).

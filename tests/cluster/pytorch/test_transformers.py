@@ -59,6 +59,21 @@ def test_augmentation_in_loader_processes_is_exact_after_a_kill(create_cluster):
     assert compute_export_digest(cluster, "model") == expected[0]["weights"]
 
 
+def test_job_continues_after_a_stop_inside_an_update(create_cluster, tmp_path, monkeypatch):
+    """The interrupted update is the last of its epoch."""
+    monkeypatch.chdir(tmp_path)
+    target, result = f"{JOBS.with_name('trainer_substep_stop.py')}:train", tmp_path / "result"
+
+    def run_until(cluster, stop_step, **options):
+        cluster.start(target, str(stop_step), workers=1, **OPTIONS | options)
+        cluster.wait(0, FRAMEWORK_TIMEOUT_SECONDS)
+        return result.read_text()
+
+    expected, cluster = run_until(create_cluster("clean"), -1), create_cluster()
+    assert run_until(cluster, 2).startswith("2 ")
+    assert run_until(cluster, -1, continue_after=3, allow_change=["args"]) == expected
+
+
 def test_variable_of_the_job_is_refused_by_name(cluster):
     run_job(cluster, "train_with_unsaved_variable", 1, exit_code=1, options={"milestone_steps": 4})
     assert 'process_local=["last_loss"]' in cluster.read_log()

@@ -40,11 +40,14 @@ def run_trainer(monkeypatch, tmp_path):
     for cls in (state.PartialState, state.AcceleratorState, state.GradientState):
         monkeypatch.setattr(cls, "_shared_state", {})
 
+    def finish_loop():
+        monkeypatch.setattr(LocalLoop, "is_at_end", lambda _: True)
+
     def run(world_size=1, dataset=(0,), cls=None, checkpoint=None, **options):
         arguments = transformers.TrainingArguments(tmp_path, use_cpu=True, max_steps=2, **options)
         cls = cls or transformers.Trainer
         trainer = cls(Model(1, 1), arguments, train_dataset=dataset)
-        attach_trainer(SimpleNamespace(world_size=world_size, rank=0), trainer)
+        attach_trainer(SimpleNamespace(world_size=world_size, rank=0, finish=finish_loop), trainer)
         trainer.train(checkpoint)
 
     with mock.patch.dict(os.environ):
@@ -83,6 +86,23 @@ def test_change_that_a_resume_cannot_repeat_is_refused(run_trainer):
     ]:
         with pytest.raises(UsageError, match=message):
             run_trainer(dataset=dataset, cls=ChangingTrainer, save_strategy="no")
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="trainer_continue_after_inside_update")
+def test_stop_inside_an_update_keeps_batches_that_are_not_tensors(run_trainer):
+    class StoppingTrainer(transformers.Trainer):
+        def training_step(self, model, inputs, item_count):
+            trainers.append(self)
+            self.control.should_training_stop = True
+            return super().training_step(model, {"input": torch.ones(1)}, item_count)
+
+        def get_train_dataloader(self):
+            self.data_collator = lambda records: {"input": [object() for _ in records]}
+            return super().get_train_dataloader()
+
+    trainers, dataset = [], [{"input": 0}] * 32
+    run_trainer(dataset=dataset, cls=StoppingTrainer, gradient_accumulation_steps=2)
+    assert vars(trainers[0])["pending updates"]
 
 
 def test_own_loop_is_refused(run_trainer):

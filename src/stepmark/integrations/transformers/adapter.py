@@ -12,6 +12,7 @@ from typing import Any
 import torch
 from accelerate.data_loader import DataLoaderShard  # type: ignore[import-untyped]
 from torch.utils.data import IterableDataset
+from transformers import BatchEncoding
 
 from stepmark.data.arguments import check_strings
 from stepmark.errors import UsageError
@@ -29,6 +30,9 @@ from stepmark.integrations.transformers.refusals import (
 from stepmark.integrations.transformers.trainer_state import UNVERIFIED_KEYS, SavedTrainer
 from stepmark.worker.loop_options import LoopOptions
 from stepmark.worker.worker import Worker, open_loop
+
+_PENDING_NAME = "pending updates"
+"""An attribute of the trainer, with the microbatches of each update that a stop left unapplied."""
 
 
 def attach_trainer(
@@ -70,6 +74,8 @@ class TrainerAdapter:
         self._worker, self._trainer, self._job_state = worker, trainer, job_state
         self._options, self._loader_process_local = options, loader_process_local
         self._best_model: BestModel | None = None
+        self._updates: list[list[Any]] = []
+        """The microbatches of the current step's remaining updates. The last is its own."""
         self._metrics = MetricForwarder(worker)
         overrides: dict[str, Any] = {
             "train": self._train,
@@ -134,7 +140,7 @@ class TrainerAdapter:
         self._start_time = start_time - saved.state["trainer_runtime"]
         if self._best_model:
             self._best_model.check_availability()
-        while not self._loop.is_at_end():
+        while self._updates or not self._loop.is_at_end():
             self._run_epoch()
         self._loop.freeze_state(lambda: {"model": trainer.model})
         if not self._best_model:
@@ -163,8 +169,11 @@ class TrainerAdapter:
 
     def _run_epoch(self) -> None:
         trainer, state = self._trainer, self._saved.state
-        epoch, batch_index = self._source.locate_step(self._loop.step)
-        microbatches = self._loop.begin_step().records
+        if not self._updates:
+            self._updates = [self._loop.begin_step().records]
+            if not state["is_in_epoch"]:
+                self._updates[:0] = self._pop_pending_updates()
+        epoch, batch_index = self._source.locate_step(self._get_update_index())
         self._metrics.attach_loop(self._loop)
         if not state["is_in_epoch"]:  # A finished job has been extended.
             trainer.control.should_training_stop, state["is_in_epoch"] = False, True
@@ -174,7 +183,7 @@ class TrainerAdapter:
         trainer._run_epoch(
             model=trainer.model_wrapped,
             epoch=epoch,
-            train_dataloader=self._iterate_microbatches(microbatches),
+            train_dataloader=self._iterate_microbatches(),
             steps_in_epoch=len(self._loader),
             num_update_steps_per_epoch=self._source.epoch_steps,
             trial=None,
@@ -186,37 +195,68 @@ class TrainerAdapter:
         )
         self._end_epoch(epoch)
 
-    def _iterate_microbatches(self, microbatches: list[Any]) -> Iterator[Any]:
+    def _iterate_microbatches(self) -> Iterator[Any]:
         """The Trainer asks for an update's microbatches once the previous update is complete."""
         while True:
-            yield from microbatches
-            self._check_update_count()
-            self._end_step()
-            microbatches = self._loop.begin_step().records
+            yield from self._updates[0]
+            self._end_update()
+            if not self._updates:
+                self._end_step()
+                self._updates = [self._loop.begin_step().records]
 
     def _end_epoch(self, epoch: int) -> None:
-        trainer, next_step = self._trainer, self._loop.step + 1
-        is_last = next_step >= self._source.get_step_count()
-        if trainer.control.should_training_stop or is_last:
+        trainer, next_index = self._trainer, self._get_update_index() + 1
+        step_count = self._source.get_step_count()
+        if trainer.control.should_training_stop or next_index >= step_count:
             self._saved.state["is_in_epoch"] = False
-            if not is_last:
+            self._save_pending_updates()
+            if self._loop.step + 1 < step_count:
                 self._worker.finish()
-        elif self._source.locate_step(next_step)[0] == epoch:
+        elif self._source.locate_step(next_index)[0] == epoch:
             raise UsageError(
                 f"a callback has set should_epoch_stop inside epoch {epoch}, which is not "
                 "supported; shorten the dataset, or set should_training_stop"
             )
         else:
-            self._check_update_count()
+            self._end_update()
             self._call_epoch_begin()
-        self._end_step()
+        if not self._updates:
+            self._end_step()
 
-    def _check_update_count(self) -> None:
-        if (global_step := self._trainer.state.global_step) != self._loop.step + 1:
+    def _get_update_index(self) -> int:
+        return self._loop.step + 1 - len(self._updates)
+
+    def _end_update(self) -> None:
+        update_count = self._get_update_index() + 1
+        if (global_step := self._trainer.state.global_step) != update_count:
             raise UsageError(
-                f"the Trainer has read the batches of {self._loop.step + 1} updates, but its "
+                f"the Trainer has read the batches of {update_count} updates, but its "
                 f"global_step is {global_step}; get_batch_samples must read num_batches batches"
             )
+        del self._updates[0]
+
+    def _save_pending_updates(self) -> None:
+        """Other batches than those of tensors could fail the final checkpoint."""
+        is_applied = self._trainer.state.global_step > self._get_update_index()
+        updates, self._updates = self._updates[is_applied:], []
+        if updates and all(_has_only_tensors(batch) for update in updates for batch in update):
+            copies = [[type(batch)(dict(batch)) for batch in update] for update in updates]
+            vars(self._trainer)[_PENDING_NAME] = copies
+
+    def _pop_pending_updates(self) -> list[list[Any]]:
+        """As after the Trainer's own resume, an interrupted update starts again."""
+        trainer = self._trainer
+        updates: list[list[Any]] = vars(trainer).pop(_PENDING_NAME, [])
+        if trainer.state.global_step + len(updates) < self._loop.step:
+            raise UsageError(
+                f"the job cannot continue after step {self._loop.step}: it stopped inside an "
+                f"update, at global_step {trainer.state.global_step}, and the checkpoint lacks "
+                "its batches. Stop in on_step_end instead of on_substep_end, and start a new "
+                "job from the result of `stepmark export --weights`"
+            )
+        if updates:
+            trainer.model_wrapped.zero_grad()
+        return updates
 
     def _end_step(self) -> None:
         self._saved.state["trainer_runtime"] = time.time() - self._start_time
@@ -227,3 +267,9 @@ class TrainerAdapter:
         trainer = self._trainer
         handler = trainer.callback_handler
         trainer.control = handler.on_epoch_begin(trainer.args, trainer.state, trainer.control)
+
+
+def _has_only_tensors(batch: Any) -> bool:
+    return type(batch) in (dict, BatchEncoding) and all(
+        type(value) is torch.Tensor and not value.requires_grad for value in batch.values()
+    )

@@ -1,0 +1,46 @@
+"""A Trainer that stops inside the update whose global_step is the job's argument."""
+
+import sys
+from pathlib import Path
+
+import torch
+from trainer_digests import compute_digest
+from transformers import BatchEncoding, Trainer, TrainerCallback, TrainingArguments, set_seed
+
+from stepmark.integrations.transformers import attach_trainer, init_process_group
+
+
+class Model(torch.nn.Linear):
+    def forward(self, input):
+        return {"loss": super().forward(input).square().mean()}
+
+
+class SubstepStop(TrainerCallback):
+    def on_substep_end(self, args, state, control, **kwargs):
+        control.should_training_stop = state.global_step == int(sys.argv[1])
+
+
+def collate_records(records):
+    return BatchEncoding({"input": torch.stack([record["input"] for record in records])})
+
+
+def train(worker):
+    """An epoch has 3 updates."""
+    init_process_group(worker)
+    set_seed(0)
+    arguments = TrainingArguments(
+        "output",
+        use_cpu=True,
+        num_train_epochs=3,
+        per_device_train_batch_size=1,
+        gradient_accumulation_steps=2,
+        learning_rate=0.02,
+        save_strategy="no",
+        disable_tqdm=True,
+    )
+    dataset = [{"input": row} for row in torch.randn(6 * worker.world_size, 4)]
+    trainer = Trainer(Model(4, 2), arguments, collate_records, dataset, callbacks=[SubstepStop()])
+    attach_trainer(worker, trainer)
+    trainer.train()
+    if worker.rank == 0:
+        Path("result").write_text(f"{trainer.state.global_step} {compute_digest(trainer.model)}")
