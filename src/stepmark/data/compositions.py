@@ -63,7 +63,7 @@ class PackedDataset:
         tokenize: A deterministic function from a record to its token ids. By default the records
             are sequences of token ids.
         separator_token: Appended to each record that has tokens.
-        pad_token: Fills each rank's last sequence, after the last epoch.
+        pad_token: Fills each stream's last sequence, after the last epoch.
         drop_remainder: Omits that sequence instead.
     """
 

@@ -67,11 +67,11 @@ class Loader:
         skip_world_size: The number of workers that ran the skipped steps. With `batch_size`,
             `skip_steps` needs it, and it must equal this job's.
         max_steps: An upper limit on the step count.
-        shuffle_blocks: Blocks whose records are mixed in memory. The default is 4 to 64, chosen
-            to fit in 32 MiB. With `global_batch_size`, it counts the blocks of all ranks.
-        max_window_bytes: The memory in which a rank holds blocks, for all streams and datasets.
-            The default is 512 MiB. Blocks that do not fit are read several times, in the same
-            record order.
+        shuffle_blocks: Blocks whose records are mixed in memory. The default is usually 64 for
+            each rank, or 256 for all ranks together with `global_batch_size`.
+        max_window_bytes: The memory in which a rank holds blocks, for all streams and file
+            datasets, except inside your own dataset. A new job's default is 512 MiB. Blocks that
+            do not fit are read several times, in the same record order.
         skip_malformed: Omits a record with invalid JSON or UTF-8 from its batch and logs it,
             instead of raising DataError. No other batch changes, so a resume may turn it on.
     """
