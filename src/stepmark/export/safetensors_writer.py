@@ -30,7 +30,7 @@ class ExportedFile(msgspec.Struct, omit_defaults=True):
     size: int
     xxh3_64: str
     lost_ranges: tuple[tuple[int, int], ...] = ()
-    """The start and end, in the rank's emitted output, of each gap that the file omits."""
+    """The start and end, in the rank's output with its metrics, of each gap that it omits."""
 
 
 class ExportedRank(msgspec.Struct):
