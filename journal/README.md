@@ -178,6 +178,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [notice-simulation.md](notice-simulation.md) | Bandwidth and deadlines in the simulator; what they found; the time of repairs |
 | [programs.md](programs.md) | Testing resumes with many programs |
 | [audit.md](audit.md) | Audits of the promises |
+| [manual-audit.md](manual-audit.md) | The contradictions and weak promises of the manual of 0.5.0, and the verdict on each |
 | [network-test.md](network-test.md) | Notices, slow leaders, name servers, full disks and descriptor limits |
 | [operator-tools-test.md](operator-tools-test.md) | Archives, imports, exports and upgrades under faults |
 | [coordinator-changes-test.md](coordinator-changes-test.md) | Notices, losses, formats and memory limits after the last fixes of the coordinator |

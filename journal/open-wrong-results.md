@@ -14,8 +14,8 @@ Names omit `test_`.
 | A changed archive | A writer can pass every check that a resume makes [without a key](archive-trust.md#limit). | `archive_that_was_changed_with_valid_checksums_is_refused` |
 | Adding to a listed mapped file | [Tried](bugs/mapped_array_progress_lost.md). `+= 1` and `= 1` leave the same bytes. | `repeated_step_adds_once_to_a_mapped_file_whose_writes_are_listed` |
 | A write to a listed constant's object | [Tried](bugs/listed_constant_copied.md): restoring into the constant broke four kinds of job. | `list_of_a_listed_constant_keeps_its_identity_after_a_write` |
-| A listed variable is rebound at the same address | These types allow [no weak reference](bugs/freed_wrapper_exempts_other_object.md). A strong one would close it, but keeps memory that the job frees, and was not built. | `listed_variable_that_is_rebound_at_the_same_address_is_compared` |
-| Steps that are read ahead | [Tried](bugs/collected_range.md). `[f(step) for step in steps]` is exact or not according to what `f` does. | `steps_that_a_comprehension_with_a_call_collects_are_refused` |
+| A float that looks like a clock reading | [Tried](bugs/value_in_monotonic_range_lost.md). A reading is an ordinary float. | `value_with_the_form_of_a_monotonic_reading_is_named` |
+| Steps that are read ahead | [Tried](bugs/collected_range.md). A `for` statement is exact or not according to what its body does. | `steps_that_a_for_statement_collects_are_refused` |
 | A program that is edited before its first run | An editor [looks like a child that generates it](bugs/generated_program_fails_recovery.md). | `program_that_is_edited_before_its_first_run_is_compared` |
 | A hook that an extension adds a second time | Without a reference step, it [looks like a hook that each process adds once](bugs/second_equal_hook_replaces_restored.md). | `first_step_may_add_a_hook_for_the_second_time` |
 | An extension, a file that is only read, or a late import's kernels | [Tried in part](bugs/uncompared_inputs.md): builds differ in their bytes, and a late digest hangs forked children. | `changed_extension_of_the_job_is_compared`, `kernels_of_a_late_import_of_torch_are_compared`, `changed_validation_dataset_is_refused_by_the_next_launch` |
@@ -31,7 +31,7 @@ Names omit `test_`.
 | Compiled shapes of 0.4.0 | The order of the compilations was never stored, and [three settings](bugs/compiled_kernels_depend_on_earlier_shapes.md) failed. | `resume_of_a_stored_job_runs_the_same_kernel_for_a_shape` |
 | `LOCAL_RANK` in a shell | [No value is right](bugs/local_rank_zero_on_one_machine.md), and a comparison of text cannot fail. | `shell_guard_runs_on_the_only_rank_of_a_machine_or_fails` |
 | A paused export | A store [cannot fence a request in flight](destination-claims.md#limit). | `request_in_flight_cannot_replace_a_file_of_its_successor` |
-| An import from a running job's archive | A silent job [looks like a lost one](archive-heartbeat.md). | `copy_of_a_running_job_does_not_take_its_archive` |
+| An import from a running job's archive | A silent job [looks like a lost one](archive-heartbeat.md). | `job_without_a_heartbeat_keeps_its_archive` |
 | A rollback without the store | The import reads only the store, which is unchanged. Refusing the rollback would stop a job's recovery for the store's outage. | `archive_that_was_unreachable_at_a_rollback_shows_it` |
 | A secret in the state | The same text is [a secret in one job and a position in another](bugs/attribute_token_is_archived.md). | `secret_that_state_dict_returns_is_not_stored`, `secret_in_the_attribute_of_a_module_is_not_stored` |
 | A short secret as an argument | A resume is [itself a test of a guess](bugs/archive_reveals_short_arguments.md). | `fingerprint_does_not_confirm_a_guessed_argument` |

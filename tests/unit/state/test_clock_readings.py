@@ -66,6 +66,19 @@ def test_value_in_the_monotonic_range_of_an_old_standby_is_named(clocks, convert
     assert list_lost_names(train) == ["best_loss"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="value_in_monotonic_range_lost"
+)
+def test_value_with_the_form_of_a_monotonic_reading_is_named(clocks):
+    def train(worker):
+        best_loss = 3141.5926
+        for _ in worker.steps({}):
+            best_loss -= 1
+
+    clocks.uptime = 100_000.0
+    assert list_lost_names(train) == ["best_loss"]
+
+
 @pytest.mark.parametrize("uptime_seconds", [10**exponent for exponent in range(3, 9)])
 def test_every_reading_of_the_monotonic_clock_is_recognized(clocks, uptime_seconds):
     clocks.uptime = 10.0 * uptime_seconds

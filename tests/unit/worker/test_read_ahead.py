@@ -62,6 +62,17 @@ def test_collected_steps_are_refused(consume):
     assert is_refused(consume)
 
 
+def collect_in_a_loop(steps):
+    collected_steps = []
+    for step in steps:
+        collected_steps += [step]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="collected_range")
+def test_steps_that_a_for_statement_collects_are_refused():
+    assert is_refused(collect_in_a_loop)
+
+
 def iterate_idly(steps):
     for _ in track(steps, disable=True): pass  # fmt: skip  # noqa: E701
 
