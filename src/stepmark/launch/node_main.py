@@ -91,6 +91,7 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
         has_target=config.job.target is not None,
         coordinator_address=config.coordinator_address,
         is_copy=config.is_copy,
+        shares_archive=config.shares_archive,
     )
     info = replace(info, job_id=config.job_id, join_digest=digest_join_list(config.coordinators))
     exit_code = 0

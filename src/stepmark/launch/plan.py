@@ -21,6 +21,7 @@ from stepmark.errors import UsageError, check_utf8
 from stepmark.files import create_directory, is_disk_full, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.launch.colocation import register_failure_domain
+from stepmark.launch.originals import find_originals
 from stepmark.launch.undo import complete_undo
 from stepmark.parts.archive import read_import_record
 from stepmark.parts.archive_heartbeat import check_import_destination
@@ -189,10 +190,16 @@ class LaunchPlan:
         args_fingerprint = digest_arguments(format_arguments(self.job.args))
         has_archive = bool(self.job.target and self.job.archive_destination)
         is_copy = not has_archive and is_copied_directory(self.run_dir)
+        originals = find_originals(self.run_dir)
+        shares_archive = has_archive and self.job.archive_destination in originals.values()
+        for (path, _), url in originals.items():
+            if shares_archive and url == self.job.archive_destination:
+                logger.warning("%s is a copy of %s, which has written %s", self.run_dir, path, url)
         self.nodes = [
             replace(
                 node,
                 is_copy=is_copy,
+                shares_archive=shares_archive,
                 coordinators=coordinators,
                 copy_threads=copy_threads,
                 agent_count=max(1, agent_count),
@@ -215,6 +222,7 @@ class LaunchPlan:
                 self.failure_domains,
                 coordinator_address,
                 is_copy,
+                originals,
             )
             self.lease.set_file_restorer(LaunchFileRestorer(self.run_dir).restore_files)
 

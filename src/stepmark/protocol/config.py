@@ -204,6 +204,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     """See DirectoryLease.marker_path."""
     is_copy: bool = False
     """See LaunchInfo."""
+    shares_archive: bool = False
+    """See NodeInfo."""
     retains_format: bool = False
     """The node only applies an edit, which must not convert a directory of the last release."""
 

@@ -43,6 +43,8 @@ class NodeInfo(Struct, frozen=True, array_like=True, gc=False):
     """Of a `node` command's storage node."""
     is_copy: bool = False
     """Its run directory is a copy, so the record's archive is that of the original."""
+    shares_archive: bool = False
+    """Its run directory is a copy, whose original still exists and has written its --archive."""
 
     @property
     def is_in_local_cluster(self) -> bool:

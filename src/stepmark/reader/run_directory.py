@@ -3,6 +3,7 @@
 import os
 import time
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -27,6 +28,8 @@ CREATED_NAME = "created"
 It holds the job's id, except in a format before version 4.
 """
 LAUNCH_NAME = "launch.json"
+DirectoryIdentity = tuple[str, int]
+"""A path and an inode."""
 
 
 class LaunchInfo(msgspec.Struct, frozen=True):
@@ -49,6 +52,8 @@ class LaunchInfo(msgspec.Struct, frozen=True):
 
     is_copy: bool = False
     """The directory is a copy of another, and has not been launched with --archive since."""
+    directories: tuple[DirectoryIdentity, ...] = ()
+    """The originals that the last launch has found, and then the run directory itself."""
 
     def load_credentials(self) -> Credentials:
         secret = read_secret(Path(self.token_file), self.job_name)
@@ -73,8 +78,9 @@ def write_launch_info(
     failure_domains: dict[str, str] | None = None,
     machine_address: Address | None = None,
     is_copy: bool = False,
+    originals: Iterable[DirectoryIdentity] = (),
 ) -> None:
-    pid = os.getpid()
+    pid, inode = os.getpid(), run_dir.stat().st_ino
     info = LaunchInfo(
         pid,
         read_start_ticks(pid) or "",
@@ -84,10 +90,11 @@ def write_launch_info(
         credentials.job_name,
         credentials.tls,
         credentials.is_network_trusted,
-        run_dir.stat().st_ino,
+        inode,
         failure_domains or {},
         machine_address,
         is_copy,
+        (*originals, (str(run_dir), inode)),
     )
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 

@@ -131,6 +131,43 @@ def test_only_a_rollback_of_the_original_machines_marks_the_archive(machines, tm
     assert len(list(archive.glob("rollback.*"))) == 1
 
 
+def test_copy_takes_the_archive_only_once_its_stopped_original_is_gone(tmp_path):
+    def run_job(name, archive_name, *options):
+        command = ["run", TARGET, "--workers", 1, "--storage-nodes", 3, "--dir", tmp_path / name]
+        command += ["--archive", tmp_path / archive_name, *options, "--", 30, tmp_path]
+        return run_command(*command, check=False)
+
+    assert run_job("original", "archive", "--stop-at-step", 10).returncode == 75
+    expected_tree = read_tree(tmp_path / "archive")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    for step in (15, 20):  # The second copy has a launch.json of its own.
+        result = run_job("copy", "archive")
+        assert result.returncode == 1 and b"archive of their originals" in result.stderr
+        assert read_tree(tmp_path / "archive") == expected_tree
+        assert run_job("copy", "other", "--stop-at-step", step).returncode == 75
+    shutil.rmtree(tmp_path / "original")
+    assert run_job("copy", "archive").returncode == 0
+    assert read_archive_record(str(tmp_path / "archive")).finished
+
+
+def test_only_a_minority_of_copied_machines_continues_the_archive(machines, tmp_path):
+    options = ("--archive", archive := tmp_path / "archive")
+    machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
+    machines.wait(75)
+    expected_tree, machines.root = read_tree(archive), tmp_path / "copy"
+    for host in machines.hosts:
+        shutil.copytree(tmp_path / host, machines.root / host)
+    machines.start(range(3), *options, workers=1)
+    machines.wait(1)
+    assert "archive of their originals" in machines.read_logs()
+    assert read_tree(archive) == expected_tree
+    for host in machines.hosts[1:]:
+        shutil.rmtree(tmp_path / host)
+    machines.start(range(3), *options, workers=1)
+    machines.wait(0)
+    assert read_archive_record(str(archive)).finished
+
+
 def test_copy_of_a_running_job_does_not_take_its_archive(tmp_path):
     directory, record = create_archive(tmp_path, first_generation=1)
     with renew_heartbeat(directory, record), pytest.raises(UsageError, match="still runs"):

@@ -33,6 +33,7 @@ class ArchiveSchedule:
         self._is_importing = is_importing
         self._url = context.config.archive_destination if context.config.target else None
         self._permission = ArchivePermission(context)
+        self._has_checked_originals = False
         self._milestone_steps: set[int] = set()
         """At the start of the copy. Only unreadable ones precede its checkpoint."""
         self._copy_count = self._failure_count = 0
@@ -77,12 +78,25 @@ class ArchiveSchedule:
 
     def check_owner(self, record: ControlRecord) -> None:
         """Raise UsageError if a launch starts with a URL that holds another job or history."""
+        if record.launch.cleared_outcome and not self._has_checked_originals:
+            self._has_checked_originals = True
+            self._check_originals()
         owner, state = self._context.launch.take_archive_owner(record), record.archive
         if not (self._url and owner):
             return
         is_first = state.step is None or state.url != self._url
         if is_first and (refusal := owner.find_refusal(record, self._url)):
             raise UsageError(refusal)
+
+    def _check_originals(self) -> None:
+        """A single machine of the original may have copied its directory to another disk."""
+        flags = [report.info.shares_archive for report in self._context.registry.storage.values()]
+        if self._url and 2 * sum(flags) > len(flags):
+            raise UsageError(
+                f"the job's run directories are copies, and {self._url} is the archive of their "
+                "originals; pass another --archive or none. To move the job to the copies, first "
+                "rename or delete the originals"
+            )
 
     def schedule_copy(
         self,

@@ -1,0 +1,56 @@
+"""Finds the directories that a run directory was copied from, which tell a copy from a move."""
+
+import os
+from concurrent.futures import wait
+from contextlib import suppress
+from pathlib import Path
+
+from stepmark.disk_thread import DiskThread
+from stepmark.errors import StepmarkError, UsageError
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.record import ControlRecord
+from stepmark.reader.run_directory import (
+    DirectoryIdentity,
+    list_node_directories,
+    read_launch_info,
+)
+from stepmark.storage.control_files import read_state
+
+READ_TIMEOUT_SECONDS = 5.0
+"""The directory may have been copied because the original's disk hangs."""
+
+
+def find_originals(run_dir: Path) -> dict[DirectoryIdentity, str]:
+    """Return each original that still holds run_dir's job, and the archive that it has written."""
+    originals: dict[DirectoryIdentity, str] = {}
+
+    def read_originals() -> None:
+        own = _read_newest_record(run_dir)
+        for path, inode in candidates:
+            with suppress(OSError, StepmarkError):
+                if os.stat(path).st_ino != inode or run_dir.samefile(path):
+                    continue
+                record = _read_newest_record(Path(path))
+                if own and record and record.job_id == own.job_id:
+                    state = record.archive
+                    originals[path, inode] = state.url if state.published_sequence else ""
+
+    if candidates := [entry for entry in _list_candidates(run_dir) if entry[0] != str(run_dir)]:
+        wait([DiskThread().run_call(read_originals)], READ_TIMEOUT_SECONDS)
+    return originals.copy()
+
+
+def _list_candidates(run_dir: Path) -> tuple[DirectoryIdentity, ...]:
+    try:
+        info = read_launch_info(run_dir)
+    except (UsageError, OSError):
+        return ()
+    if info.directories or not info.is_local or info.directory_inode is None:
+        return info.directories
+    return ((os.path.dirname(info.token_file), info.directory_inode),)  # Of an earlier release.
+
+
+def _read_newest_record(run_dir: Path) -> ControlRecord | None:
+    states = filter(None, map(read_state, list_node_directories(run_dir)))
+    records = (decode_envelope(s.encoded_record, ControlRecord) for s in states if s.encoded_record)
+    return max(records, key=lambda record: record.version, default=None)
