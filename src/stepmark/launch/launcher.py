@@ -16,7 +16,7 @@ from stepmark.launch.extra_agents import ExtraAgents
 from stepmark.launch.log_forwarding import LogForwarder
 from stepmark.launch.notice import Launcher, Notice, choose_status
 from stepmark.launch.pause_monitor import PauseMonitor
-from stepmark.launch.plan import LaunchPlan
+from stepmark.launch.plan import MAX_READER_WAIT_SECONDS, LaunchPlan
 from stepmark.launch.relay_client import RelayClient
 from stepmark.launch.serving import (
     get_command_result,
@@ -53,7 +53,6 @@ SERVING_TIMEOUT_SECONDS = 10.0
 """If a quorum outlasts the job by this long, other machines serve it."""
 READER_GRACE_SECONDS = 3.0
 """A restarted coordinator reports no reader until one renews its lease."""
-MAX_READER_WAIT_SECONDS = 300.0
 
 
 class Observer(Protocol):

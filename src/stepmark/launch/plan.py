@@ -67,6 +67,8 @@ PORT_TIMEOUT_SECONDS = 10.0
 """The workers of a killed launcher hold its ports until the kernel has freed their memory."""
 RELEASE_TIMEOUT_SECONDS = 90.0
 """Longer than a launcher's waits for other machines after the job's end."""
+MAX_READER_WAIT_SECONDS = 300.0
+"""For as long, a launcher outlasts the job while a command reads it."""
 logger = logging.getLogger(__name__)
 
 
@@ -381,6 +383,7 @@ def _find_join_index(options: MachineOptions) -> tuple[int | None, tuple[Address
 def _wait_for_previous_launcher(run_dir: Path) -> None:
     """A `node` command holds run_dir after `stop` has returned, until the coordinators exit."""
     deadline, has_warned = time.monotonic() + RELEASE_TIMEOUT_SECONDS, False
+    reader_deadline = time.monotonic() + MAX_READER_WAIT_SECONDS
     with suppress(UsageError, OSError):  # _lock_run_directory reports an unusable run_dir.
         info = read_launch_info(run_dir)
         if info.is_local or not _is_locked(run_dir):
@@ -393,6 +396,8 @@ def _wait_for_previous_launcher(run_dir: Path) -> None:
                 status = client.get_status(include_nodes=False)
                 if status and status.state == "running":
                     return
+                if status and status.has_readers and time.monotonic() < reader_deadline:
+                    deadline = time.monotonic() + RELEASE_TIMEOUT_SECONDS
                 if not has_warned:
                     logger.warning("waiting for another `node` command to release %s", run_dir)
                 has_warned = True
