@@ -1,5 +1,6 @@
 """The commands that change a job."""
 
+import os
 import secrets
 import sys
 import time
@@ -10,7 +11,7 @@ from pathlib import Path
 from typing import Annotated
 
 from msgspec.structs import replace
-from typer import Argument, Option
+from typer import Argument, Exit, Option
 
 from stepmark.cli.display import escape_controls, format_status_line
 from stepmark.cli.options import create_positive_option, open_job, use_options
@@ -174,7 +175,7 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
     is_recorded = archive.published_sequence and (archive.step is None or archive.step > step)
     # The job may have ended between a copy and the commit that records it.
     archived_step = _note_rollback(record, timeout) if archive.url and not is_copy else 0
-    if is_recorded or archived_step > step:
+    if is_recorded or (archived_step or 0) > step:
         message = (
             f"once the job commits again, {archive.url} loses its checkpoints after step {step}, "
             "milestones included; to keep them, resume with another --archive"
@@ -186,6 +187,8 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
                 "original is gone, pass --from-step with --from-archive until the next commit"
             )
             print(escape_controls(message))
+    if archived_step is None and (is_recorded or not archive.is_final):
+        raise Exit(os.EX_TEMPFAIL)
 
 
 def _is_copied_job(status: JobStatus, run_dir: Path | None) -> bool:
@@ -195,10 +198,10 @@ def _is_copied_job(status: JobStatus, run_dir: Path | None) -> bool:
     return run_dir is not None and is_copied_directory(run_dir)
 
 
-def _note_rollback(record: ControlRecord, timeout: float) -> int:
+def _note_rollback(record: ControlRecord, timeout: float) -> int | None:
     """Keep --from-archive from resuming the discarded steps without being told to.
 
-    Return the archive's newest step, or 0 if it has got no note.
+    Return the archive's newest step, 0 if it needs no note, or None if the note has failed.
     """
     url, archived_step = record.archive.url, 0
 
@@ -219,10 +222,12 @@ def _note_rollback(record: ControlRecord, timeout: float) -> int:
         if isinstance(error, UsageError) and not record.archive.published_sequence:
             return 0  # The job has made no copy.
         message = (
-            f"warning: cannot note the rollback in {url}: {error}. Until the job commits again, "
-            "--from-archive may resume the discarded steps, unless you pass --from-step"
+            f"cannot note the rollback in {url}: {error}. Repeat this command once that store "
+            "works. Otherwise --from-archive without --from-step may resume the discarded steps, "
+            "until the job commits again"
         )
         print(escape_controls(message), file=sys.stderr)
+        return None
     return archived_step
 
 

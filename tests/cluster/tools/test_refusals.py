@@ -246,17 +246,31 @@ def test_rollback_ends_at_its_timeout_if_the_archive_hangs(directory):
     for path in list(directory.glob("archive/record*")):
         path.unlink()
         os.mkfifo(path)
-    result = run_command("rollback", "--dir", "run", "--step", step, "--timeout", 10)
+    result = run_command("rollback", "--dir", "run", "--step", step, "--timeout", 10, check=False)
+    assert result.returncode == 75
     assert b"cannot note the rollback" in result.stderr and b"no reply in 10 s" in result.stderr
+
+
+def roll_back_without_archive(directory):
+    """Return the command and its result. The archive is reachable again afterwards."""
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
+    moved = (directory / "archive").rename(directory / "unreachable")
+    result = run_command(*(command := ("rollback", "--dir", "run", "--step", step)), check=False)
+    moved.rename(directory / "archive")
+    return command, result
+
+
+def test_rollback_succeeds_only_once_the_archive_shows_it(directory):
+    command, result = roll_back_without_archive(directory)
+    assert result.returncode == 75 and b"Repeat this command" in result.stderr
+    run_command(*command)
+    assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="import_resumes_discarded_history")
 def test_archive_that_was_unreachable_at_a_rollback_shows_it(directory):
-    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
-    run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
-    moved = (directory / "archive").rename(directory / "unreachable")
-    run_command("rollback", "--dir", "run", "--step", step)
-    moved.rename(directory / "archive")
+    roll_back_without_archive(directory)
     assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
 
 
