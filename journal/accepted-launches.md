@@ -33,7 +33,7 @@ For every other refusal, that would link all fragments at each launch, reuse a g
 Repairs do not wait for the acceptance, because a set-up may take an hour. So a refused launch of `node` commands that has other machines or domains than the record may move votes and fragments.
 
 `pin` and `rollback` are accepted, and must write. On a local run of 0.5.0 their nodes keep format 6, which has every field that they change. With the real 0.5.0, `checkpoints`,
-`status`, `verify` and a resume worked after both (checked by hand). The same for a whole unaccepted launch was rejected by reading: its repairs write fragments and fields that 0.5.0 would ignore.
+`status`, `verify` and a resume worked after both (checked by hand). An unaccepted launch or a serving command [keeps it too](bugs/refused_upgrade_converts_run.md), until it changes the job's data.
 
 ## Options
 
@@ -56,6 +56,6 @@ A launch's first copy starts after its first step. An error in the set-up or in 
 
 ## Left
 
-- Refused `node` commands still convert the directories of an earlier release, for the reason above. `test_refused_upgrade_of_machines_leaves_the_earlier_files[.]` is the expected failure.
+- Refused `node` commands still convert the directories of 0.4.0 and earlier. `test_refused_machines_of_an_older_release_keep_their_files[.]` is the expected failure.
 - A refused import leaves its new job in the new directory, so that the corrected command does not import again.
 - The store's owner is read in the background. If that takes longer than the first step, another job's URL fails the job instead of refusing the launch.

@@ -16,4 +16,13 @@ and leave a `before-upgrade` of older formats.
 
 **Cost.** A file system without hard links gets a copy.
 
-**Open part.** After refused `node` commands, the earlier release needs `before-upgrade` as its `--dir`.
+**Third fix.** Refused or serving `node` commands still converted a job of 0.5.0. A leader that reads a record of format 6 now keeps that format until a launch
+completes a step, or the checkpoints, output or fingerprints change (`quorum/compat/retained_format.py`). A vote's file has the format of its record, so no
+process needs a flag. A comparison of the two releases' schemas showed only added fields with defaults. A repair, which had ruled this out, changes the catalog and so converts the record.
+Fragments keep format 6, because their trailer is unchanged.
+
+**Tests.** `test_machines_of_the_last_release_keep_their_format`. In [an experiment](../experiments/retained_format.py), the real 0.5.0 resumed to the right output
+in all 8 cases: a stopped or killed job, which this release had refused, served on 5 or 4 of 5 machines, or run until a kill in its first step.
+
+**Open part.** The votes' files still change, [as after any refusal](../accepted-launches.md#why-the-ballot-is-written). Formats before 6 have no writer, so after refused `node`
+commands, 0.4.0 and earlier need `before-upgrade` as their `--dir`.

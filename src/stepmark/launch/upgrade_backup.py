@@ -2,6 +2,7 @@
 
 The election changes the directory before the ranks can refuse the launch. A local launch that is
 refused puts the files back. One machine of many cannot: see journal/accepted-launches.md.
+A directory that still has RETAINED_VERSION after the launch needs no backup.
 """
 
 import logging
@@ -16,7 +17,7 @@ from stepmark.launch.launcher import Observer
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.undo import BACKUP_NAME, INTENT_NAME, undo_launch
 from stepmark.protocol.control import JobStatus
-from stepmark.quorum.envelope import FORMAT_VERSION
+from stepmark.quorum.envelope import FORMAT_VERSION, RETAINED_VERSION
 from stepmark.reader.job import Job
 from stepmark.reader.run_directory import (
     CREATED_NAME,
@@ -74,6 +75,7 @@ class UpgradeBackup:
             is_obsolete = is_obsolete or self._restore_files()
             if (self._plan.run_dir / INTENT_NAME).exists():  # The next launch needs the backup.
                 return None
+        is_obsolete = is_obsolete or read_format_version(self._plan.run_dir) == RETAINED_VERSION
         if is_obsolete or not _has_earlier_format(self._complete):
             self._start_deletion()
         if self._deletion:

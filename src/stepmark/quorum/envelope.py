@@ -27,9 +27,9 @@ def retain_earlier_format() -> None:
     _is_format_retained = True
 
 
-def encode_envelope(value: object) -> bytes:
+def encode_envelope(value: object, retains_format: bool = False) -> bytes:
     body = msgspec.msgpack.encode(value)
-    version = RETAINED_VERSION if _is_format_retained else FORMAT_VERSION
+    version = RETAINED_VERSION if retains_format or _is_format_retained else FORMAT_VERSION
     content = _PREFIX.pack(MAGIC, version, len(body)) + body
     return content + xxhash.xxh3_64_digest(content)
 
@@ -37,6 +37,10 @@ def encode_envelope(value: object) -> bytes:
 def get_format_version(data: bytes) -> int | None:
     is_envelope = len(data) >= _PREFIX.size and data.startswith(MAGIC)
     return _PREFIX.unpack_from(data)[1] if is_envelope else None
+
+
+def has_retained_format(data: bytes) -> bool:
+    return get_format_version(data) == RETAINED_VERSION
 
 
 def decode_envelope(data: bytes, value_type: type[ValueT]) -> ValueT:

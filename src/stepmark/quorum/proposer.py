@@ -15,7 +15,8 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError
-from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.compat.retained_format import may_retain_format
+from stepmark.quorum.envelope import decode_envelope, encode_envelope, has_retained_format
 from stepmark.quorum.identities import has_other_name, update_node_names, update_process_ids
 from stepmark.quorum.lineage import create_lineage
 from stepmark.quorum.manifests.catalog import EMPTY_CATALOG, Catalog, build_catalog
@@ -109,6 +110,8 @@ class Proposer:
         self._encoded_record = self._patch = b""
         self._encoded_version = NO_VERSION
         """Of the record that both hold."""
+        self._retained_record: ControlRecord | None = None
+        """The record that was read with RETAINED_VERSION, until a write converts it."""
         self._base_versions: tuple[Version, ...] = ()
         """The base of the patch, and then that of the previous write's patch."""
         self._confirming: set[int] = set()
@@ -146,6 +149,8 @@ class Proposer:
                 self.known = decode_envelope(content.encoded_record, ControlRecord)
                 self._encoded_record, self._base_versions = content.encoded_record, ()
                 self._encoded_version = self.known.version
+                is_retained = has_retained_format(content.encoded_record)
+                self._retained_record = self.known if is_retained else None
 
     def handle_manifest_message(self, message: ReadManifests | ManifestContents) -> None:
         if isinstance(message, ManifestContents):
@@ -498,7 +503,9 @@ class Proposer:
                 record = update_node_names(record, nodes)
         base, base_version = self._encoded_record, self._encoded_version
         self.pending, self.known = record, self.catalog.create_replicated_record(record)
-        self._encoded_record = encode_envelope(self.known)
+        if self._retained_record and not may_retain_format(self._retained_record, self.known):
+            self._retained_record = None
+        self._encoded_record = encode_envelope(self.known, self._retained_record is not None)
         if base:
             self._patch = create_patch(base, self._encoded_record)
             self._base_versions = (base_version, *self._base_versions[:1])

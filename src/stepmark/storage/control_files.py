@@ -12,7 +12,7 @@ from pathlib import Path
 from stepmark.errors import CorruptionError
 from stepmark.files import replace_file, sync_directory
 from stepmark.quorum.acceptor import AcceptorState
-from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.envelope import decode_envelope, encode_envelope, has_retained_format
 from stepmark.quorum.record import ControlRecord
 
 STATE_FILE = "control"
@@ -80,7 +80,8 @@ def _delete_staging_directories(data_dir: Path, kept_name: str = "") -> None:
 
 
 def write_state(data_dir: Path, state: AcceptorState, staging_dir: Path | None = None) -> None:
-    replace_file(data_dir / STATE_FILE, encode_envelope(state), staging_dir=staging_dir)
+    encoded = encode_envelope(state, has_retained_format(state.encoded_record))
+    replace_file(data_dir / STATE_FILE, encoded, staging_dir=staging_dir)
 
 
 def write_committed_record(data_dir: Path, encoded_record: bytes, staging_dir: Path) -> None:

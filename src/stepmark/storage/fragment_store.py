@@ -303,7 +303,10 @@ def _copy_to_file(
             receive_into(data)
             hasher.update(data)
             _write_fully(descriptor, buffer[: _round_up(len(data))], offset)
-        trailer = encode_envelope(FragmentHeader(fragment, size, hasher.intdigest()))
+        # A repair writes it before the commit that converts the record.
+        trailer = encode_envelope(
+            FragmentHeader(fragment, size, hasher.intdigest()), retains_format=True
+        )
         buffer[:BLOCK_BYTES] = trailer.ljust(BLOCK_BYTES, b"\0")
         _write_fully(descriptor, buffer[:BLOCK_BYTES], _round_up(size))
     os.ftruncate(descriptor, _round_up(size) + BLOCK_BYTES)
