@@ -1053,3 +1053,11 @@ The setup `displace_original` lets a launch fail for lost fragments within three
 
 `test_recovery_does_not_compare_the_dependencies_of_libraries` required [a wrong result](bugs/recovery_accepts_other_dependency.md). One test now requires the error,
 and another the earlier result with `--allow-change dependencies`.
+
+## Copies, rollbacks and refused upgrades
+
+| Test | Change |
+|---|---|
+| `test_copy_of_a_run_directory_cannot_extend_the_archive_of_the_original` | It hides the original during the copy's first launches, which would now be [refused](bugs/copy_takes_running_archive.md) before they reach the archive. Its assertions are unchanged. |
+| `test_rollback_ends_at_its_timeout_if_the_archive_hangs` | It expects exit code 75 instead of 0. |
+| The two expected failures of `test_refused_upgrade.py` | For 0.5.0 they are replaced by tests that require format 6 and equal files, apart from the votes, which every election writes. They remain for 0.3.0 and 0.4.0. |

@@ -8,3 +8,13 @@
 - **Tests.** `test_copy_of_a_running_job_does_not_take_its_archive` and the two after it in `tests/cluster/tools/test_archive_owner.py`.
 - **Cost.** A resume within 20 s of a crash delays its first archive copy for the rest of that time. The file grows from 24 to 32 bytes, and `OpenCopy` has one more field.
 - **Left.** Expiry compares clocks here, or every resume after a crash would wait 20 s. So a skew of 15 s can hide the original. A copy of a stopped job equals a job that has moved.
+
+## A copy of a stopped job
+
+- **Cause.** Nothing in the archive tells a copy from a move. But after a copy, the original still exists.
+- **Fix.** `launch.json` lists the path and inode of its directory and of its originals. A launcher looks for those, and reports whether one holds the same job and has written
+  this `--archive`. The leader refuses the launch if most storage nodes report that, so a single machine may still move to another disk. A local run of 0.5.0 has its path in `token_file`.
+- **Tests.** `test_copy_takes_the_archive_only_once_its_stopped_original_is_gone` and `test_only_a_minority_of_copied_machines_continues_the_archive`.
+- **Cost.** To move a job by a copy, the operator must rename or delete the originals. `NodeInfo` has one more field.
+- **Left, with no possible fix.** A copy on machines that do not see the original has the same files and archive as a job whose original was deleted, and that job must continue its archive.
+  `test_copy_on_another_machine_does_not_take_the_archive` is the expected failure.

@@ -44,8 +44,10 @@ def test_copy_of_a_run_directory_cannot_extend_the_archive_of_the_original(
     (tmp_path / "error-2").touch()
     cluster.run(*arguments, **options, exit_code=1)
     shutil.copytree(cluster.run_dir, second_cluster.run_dir, dirs_exist_ok=True)
+    hidden_dir = cluster.run_dir.rename(tmp_path / "hidden")  # As on another machine.
     for _ in range(2):  # The copy gets the higher generation and sequence.
         second_cluster.run(*arguments, **options, exit_code=1)
+    hidden_dir.rename(cluster.run_dir)
     (tmp_path / "error-2").rename(tmp_path / "error-14")
     cluster.run(*arguments, **options | {"milestone_steps": 4}, exit_code=1)
     expected_output = read_command_output("output", "--archive", archive)

@@ -168,6 +168,16 @@ def test_only_a_minority_of_copied_machines_continues_the_archive(machines, tmp_
     assert read_archive_record(str(archive)).finished
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="copy_takes_running_archive")
+@pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "skewed clock"])
+def test_copy_on_another_machine_does_not_take_the_archive(tmp_path, monkeypatch, is_running):
+    outcome = None if is_running else Outcome("stopped")
+    directory, record = create_archive(tmp_path, first_generation=1, outcome=outcome)
+    monkeypatch.setattr("time.time_ns", lambda: 0)
+    with renew_heartbeat(directory, record), pytest.raises(UsageError):
+        start_copy(directory, record.job_id, 2)
+
+
 def test_copy_of_a_running_job_does_not_take_its_archive(tmp_path):
     directory, record = create_archive(tmp_path, first_generation=1)
     with renew_heartbeat(directory, record), pytest.raises(UsageError, match="still runs"):
