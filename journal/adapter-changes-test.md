@@ -12,7 +12,7 @@ Most ran once without interruption, and once with a stop at step 6 and a resume.
 | [The copies of records with `__eq__` broke correct jobs](bugs/transform_mutates_dataset_rows.md) | That fix was undone |
 | [A repeated submodule was not restored](bugs/repeated_submodule_is_not_restored.md) | Fixed |
 | [A temporary hook suppressed a restored one](bugs/second_equal_hook_replaces_restored.md) | Refused, as in 0.5.0 |
-| [A step's write to a named file refused the next launch](bugs/written_named_file_is_refused.md) | Fixed for mapped arrays, and open for long lists |
+| [A step's write to a named file refused the next launch](bugs/written_named_file_is_refused.md) | Fixed |
 | [A step attaches another module of the state](bugs/attached_state_module_cannot_resume.md) | Open |
 
 ## What held
@@ -34,8 +34,7 @@ Seconds from `worker.steps` to the first batch, for a `TorchLoader` that names 3
 
 ## Leads
 
-- A Trainer that stops in `on_substep_end` cannot be continued, and the error blames `get_batch_samples`.
-- The refusal of changed files prints a `process_local` name with the suffix `<file content>`. The variable's own name works.
+- Since fixed: [a Trainer that stops in `on_substep_end`](bugs/trainer_continue_after_inside_update.md), and a `process_local` name with the suffix `<file content>` in a refusal.
 - By reading, a deadlock of two loaders on a condition is not refused while another thread of the job sleeps or does I/O.
 - Read but not run: the index cache on a hung disk, packed streams, shards that a step adds, streamed evaluations, and the code that an archive names.
   Not tried: a resize after added submodules, and named files on cold storage or on several machines.

@@ -19,12 +19,13 @@ Names omit `test_`.
 | A program that is edited before its first run | An editor [looks like a child that generates it](bugs/generated_program_fails_recovery.md). | `program_that_is_edited_before_its_first_run_is_compared` |
 | A hook that an extension adds a second time | Without a reference step, it [looks like a hook that each process adds once](bugs/second_equal_hook_replaces_restored.md). | `first_step_may_add_a_hook_for_the_second_time` |
 | An extension, a file that is only read, or a late import's kernels | [Tried in part](bugs/uncompared_inputs.md): builds differ in their bytes, and a late digest hangs forked children. | `changed_extension_of_the_job_is_compared`, `kernels_of_a_late_import_of_torch_are_compared`, `changed_validation_dataset_is_refused_by_the_next_launch` |
-| Accelerate's end of an epoch | [Not tried](bugs/accelerate_misses_epoch_end.md). It changes the bits of stored jobs. | `accumulation_ends_with_the_epoch` |
-| Files behind a `TorchLoader` | Which files a dataset opens is known only by [running it for every record](bugs/torch_loader_accepts_changed_data.md), with its effects. Hashing all bytes of the named files is possible, but costs an epoch's reads at each launch, and was not built. | `change_of_a_file_that_no_variable_names_is_refused` |
+| Accelerate's end of an epoch | Fixed for a Trainer. [Tried](bugs/accelerate_misses_epoch_end.md) for a loop: the manual's recipe then updates at wrong batches. | `accumulation_ends_with_the_epoch` |
+| Files behind a `TorchLoader` | [Tried](bugs/torch_loader_accepts_changed_data.md): named directories, short arrays and a set-up's files each refused a correct job. Reading beyond the budget delays each launch by minutes. | `change_of_a_file_that_no_variable_names_is_refused`, `change_that_a_launch_does_not_compare_is_refused` |
+| Progress of a `TorchLoader`'s dataset in C or in an `mmap` | [Tried](bugs/dataset_progress_in_c_object.md): recoveries read the whole job again. | `resume_keeps_progress_that_a_dataset_has_in_a_c_library`, `resume_keeps_the_position_of_a_mapping_of_the_dataset` |
 | Reordered layers | [Tried](bugs/reordered_list_exchanges_values.md). Both orders have the same initial state. | `layers_that_a_changed_index_selects_keep_their_values` |
-| A shard that a child adds, or one at a URL | [Tried](bugs/rewritten_dataset_omits_new_shards.md) for every writer, which ended a healthy job. | `shard_that_a_child_process_of_a_step_adds_is_read_or_refused` |
-| A shard that only a spare has | A late machine [may start after the job's end](bugs/spares_files_not_compared.md), and a spare lacks the job's credentials. | `file_that_only_the_store_of_a_spare_has_is_reported` |
-| A write to a dataset's object | [Tried](bugs/transform_mutates_dataset_rows.md): digests refused a cached property. | `step_gets_the_original_object_of_another_class_in_each_epoch` |
+| A shard that a child adds, or one at a URL | [Tried](bugs/rewritten_dataset_omits_new_shards.md) for every writer, which ended a healthy job. | `shard_that_a_child_process_of_a_step_adds_is_read_or_refused`, `shard_that_a_step_adds_at_a_url_is_read_or_refused` |
+| A shard that only a spare has | A late machine [may start after the job's end](bugs/spares_files_not_compared.md), and a spare lacks the job's credentials. No bounded probe compares any number of names. | `file_that_only_the_store_of_a_spare_has_is_reported`, `spare_with_fewer_files_is_reported_beyond_the_limit_of_names` |
+| A write to a dataset's object | [Tried](bugs/transform_mutates_dataset_rows.md): copies changed identities, and digests refused a cached property and an intermediate result. | `step_gets_the_original_object_of_another_class_in_each_epoch` |
 | Threads that share a file | [Tried](bugs/loaders_race_on_file_offset.md) with locks. The job races without a failure too. | `two_datasets_may_share_a_file` |
 | Slices before 0.4.0 | The alignment [was never stored](bugs/released_views_lack_alignment.md). | `version_3_view_keeps_its_alignment_in_new_memory` |
 | A `TorchLoader` of an earlier release | The digests were never stored. Adding them at a resume would compare caches, because a cursor omits a cache and an unknown variable alike. | `change_of_a_named_file_is_refused_after_a_cursor_without_its_digest` |

@@ -19,3 +19,7 @@ library, and no Python object differs from those of a dataset whose C decoder ha
 
 **Test.** `test_resume_keeps_progress_that_a_dataset_has_in_a_c_library` in
 `tests/cluster/pytorch/test_loader_epochs.py`.
+
+**Failed attempt, for the position of an `mmap`** (`test_compare_the_position_of_an_mmap` in [`input_attempts.py`](../experiments/input_attempts.py)). It was compared like a file's offset. That reproduced a dataset
+which reads on from its position. But one that seeks before each read in ten shards then read all 66 earlier batches again instead of at most 8, and a job whose step reads a record of the dataset was refused.
+`test_resume_keeps_the_position_of_a_mapping_of_the_dataset` is expected to fail.

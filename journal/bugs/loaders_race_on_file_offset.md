@@ -34,3 +34,6 @@ where it went on without the dataset's lock.
 That error also ended a job whose read was merely slow. The wait now has no timeout while the reading thread runs, sleeps or does I/O, as
 `/proc` shows. Only a thread that has been in one futex wait for 60 s counts as a deadlock. That still includes a read which waits that long for a
 thread pool. `test_slow_read_of_a_shared_dataset_has_no_timeout` shows it.
+
+No fix is possible for an explicit `prefetch`. It asks for user code to run during a step, and Stepmark sees neither the step's accesses to a file nor those of C code to a generator.
+The only exclusion that covers them all is to run that code between steps, which is `prefetch=0`.

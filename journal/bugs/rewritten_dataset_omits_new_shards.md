@@ -52,3 +52,5 @@ PyArrow or another native writer. Counting every write of an unknown origin as t
 **Tests.** `test_shard_that_a_step_adds_after_many_other_files_is_refused` and `test_shard_that_a_step_adds_is_refused_without_fanotify`.
 
 **Cost.** The hook raises a call of `id` from 54 to 367 ns (one run of `timeit` on a loaded machine), which slows the snapshots of many small objects.
+
+The failed attempt is `test_count_every_added_shard_as_the_jobs_own` in [`input_attempts.py`](../experiments/input_attempts.py). `test_shard_that_a_step_adds_at_a_url_is_read_or_refused` is also expected to fail.

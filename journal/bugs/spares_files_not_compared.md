@@ -28,3 +28,7 @@ machine delays only one dataset of a generation. Not measured.
 ## After 0.5.0
 
 The names of up to 131,072 files are now compared, instead of 16,384, which covers the main job's 20,000. A probe then has up to 512 KiB.
+
+No probe of a bounded size can replace that limit. Whether a spare's names are a subset of a rank's is the problem of set disjointness, which needs a number of bits
+proportional to the number of names. Refusing every smaller listing would end a job whose spare is still copying its files.
+`test_spare_with_fewer_files_is_reported_beyond_the_limit_of_names` is expected to fail.

@@ -56,3 +56,16 @@ times would refuse every such copy.
 
 **Test.** `test_change_outside_the_sample_is_refused_also_after_a_recovery`. **Cost.** The table's times at each launch, and one `all_gather`. A job
 that rewrites a file of a list outside the sample is now refused at its next launch, until it lists that variable in `process_local`.
+
+## Failed attempts at the rest
+
+Both are in [`input_attempts.py`](../experiments/input_attempts.py).
+
+| Attempt | It refuses changed data, and also |
+|---|---|
+| A variable that names a directory names all of its files. | A resume after someone has added `predictions.csv` to that directory. Which files the dataset opens is unknown. |
+| An array of any length is compared. | A dataset that keeps an unseeded sample of its records for a preview. |
+
+A file that each set-up writes was compared at first, which [refused a job for its log](named_log_file_refuses_resume.md).
+
+**Tests.** `test_change_of_a_file_that_no_variable_names_is_refused` and each case of `test_change_that_a_launch_does_not_compare_is_refused` are expected to fail.

@@ -38,3 +38,9 @@ record, but `record in hard_examples`, for a set of the dataset's objects, becam
 a model, ran three programs that 0.5.0 runs exactly. `record["label"] is YES` became false with exit 0. A record that delegates with `__getattr__`
 and a node of a linked graph both raised `RecursionError`. The change was undone, and
 `test_step_gets_the_original_object_although_it_compares_by_value` keeps it out.
+
+**Failed attempt** (`test_refuse_a_field_that_two_steps_change` in [`input_attempts.py`](../experiments/input_attempts.py)). A field was refused once two steps had changed it, which accepts a cache. It also refused a job
+that assigns an intermediate result to its record and then reads it, which 0.5.0 runs and resumes in its first epoch. And it missed a job of two epochs. No digest shows whether a step reads the old value.
+
+**What is noticed**, on real processes with 0.5.0 and now. If a variable of the loop reaches the dataset, the check of variables names the write. Otherwise a resume in the second epoch failed
+the replay check, and one in the first gave a sum of 680 instead of 690.

@@ -1,6 +1,7 @@
 """TorchLoader's epochs have the records that the same objects give in a plain loop."""
 
 import ctypes
+import mmap
 import random
 import zlib
 from collections import defaultdict
@@ -347,6 +348,24 @@ def test_resume_keeps_progress_that_a_dataset_has_in_a_c_library():
 
         def __getitem__(self, index):
             return ctypes.CDLL(None).lrand48() * (index == 39)
+
+    expected, _ = run_job(StatefulDataLoader(Dataset()))
+    _, start = run_job(StatefulDataLoader(Dataset()), end_step=30)
+    assert run_job(StatefulDataLoader(Dataset()), start)[0] == expected[30:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dataset_progress_in_c_object")
+def test_resume_keeps_the_position_of_a_mapping_of_the_dataset():
+    class Dataset:
+        def __init__(self):
+            self.mapping = mmap.mmap(-1, 256)
+            self.mapping[:] = bytes(range(256))
+
+        def __len__(self):
+            return 40
+
+        def __getitem__(self, index):
+            return self.mapping.read(1)[0] * (index == 39)
 
     expected, _ = run_job(StatefulDataLoader(Dataset()))
     _, start = run_job(StatefulDataLoader(Dataset()), end_step=30)

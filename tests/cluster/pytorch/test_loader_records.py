@@ -162,6 +162,25 @@ def test_change_of_a_named_file_is_refused_after_a_cursor_without_its_digest(
         Run({"dataset": FileRecords(save_file(EDITED_IDS))}, 5, snapshot).read_until(6)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="torch_loader_accepts_changed_data"
+)
+@pytest.mark.parametrize("kind", ["short array", "written file", "beyond the budget"])
+def test_change_that_a_launch_does_not_compare_is_refused(save_file, monkeypatch, kind):
+    def create_options(value):
+        (ids := np.arange(200_000))[1500] = value
+        source = ids[1480:1501] if kind == "short array" else save_file(ids)
+        return {"dataset": Records(IDS, source=source)}
+
+    if kind == "written file":
+        monkeypatch.setattr(named_files, "START_TIME", 0)
+    if kind == "beyond the budget":
+        monkeypatch.setattr(whole_files, "MAX_RANK_BYTES", 0)
+    snapshot = take_snapshot_at(create_options(0), 5)
+    with pytest.raises(MismatchError):
+        Run(create_options(1), 5, snapshot).read_until(6)
+
+
 def test_file_that_each_setup_writes_may_differ(tmp_path):
     def create_options(text):
         (tmp_path / "log").write_text(text)

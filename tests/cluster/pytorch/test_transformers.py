@@ -53,6 +53,7 @@ def test_early_stopping_equals_the_plain_trainer_after_kills(create_cluster):
 def test_augmentation_in_loader_processes_is_exact_after_a_kill(create_cluster):
     arguments = {"dataloader_num_workers": 1, "max_steps": 8}
     expected, _ = run_job(create_cluster("clean"), "train", 2, arguments=arguments, augment=True)
+    assert expected[0]["gathered_count"] == 2 * 19 + 16  # No padding of an epoch's last batch.
     cluster = create_cluster()
     result = run_job(cluster, "train", 2, arguments=arguments, augment=True, kills=[4])
     assert result == (expected, [4])

@@ -54,11 +54,12 @@ class EventRecorder(TrainerCallback):
 
 
 class CountingTrainer(Trainer):
-    microbatch_count = 0
+    microbatch_count = gathered_count = 0
 
-    def training_step(self, *args, **kwargs):
+    def training_step(self, model, inputs, *args):
         self.microbatch_count += 1
-        return super().training_step(*args, **kwargs)
+        self.gathered_count += len(self.accelerator.gather_for_metrics(inputs["labels"]))
+        return super().training_step(model, inputs, *args)
 
 
 def run_trainer(worker, settings, attach):
@@ -98,6 +99,7 @@ def run_trainer(worker, settings, attach):
         "weights": compute_digest(trainer.model),
         "events": recorder.events,
         "microbatch_count": trainer.microbatch_count,
+        "gathered_count": trainer.gathered_count,
         "history": [
             {name: value for name, value in entry.items() if not name.endswith(TIME_SUFFIXES)}
             for entry in trainer.state.log_history

@@ -197,6 +197,12 @@ def test_spare_with_fewer_files_is_reported_only_if_the_rank_lacks_one(tmp_path,
             launch.open_dataset("a")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="spares_files_not_compared")
+def test_spare_with_fewer_files_is_reported_beyond_the_limit_of_names(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "MAX_HASHED_NAMES", 2)
+    test_spare_with_fewer_files_is_reported_only_if_the_rank_lacks_one(tmp_path, "003.jsonl")
+
+
 @pytest.mark.parametrize("name", ["002.jsonl", "003.jsonl"])
 def test_job_that_rewrites_one_shard_is_compared_by_its_file_count(tmp_path, monkeypatch, name):
     launch = create_launch_with_spare(tmp_path, lambda d: (d / name).write_text("1\n" * 99))
@@ -404,6 +410,17 @@ def test_shard_that_a_child_process_of_a_step_adds_is_read_or_refused(tmp_path, 
     subprocess.run(["cp", tmp_path / "0.jsonl", tmp_path / "1.jsonl"], check=True)
     with contextlib.suppress(UsageError):
         assert read_in_step() == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewritten_dataset_omits_new_shards")
+def test_shard_that_a_step_adds_at_a_url_is_read_or_refused(tmp_path, monkeypatch):
+    context = replace(create_context(tmp_path / "cache"), file_lists=MemoryFileLists())
+    monkeypatch.setattr(written_files, "_loop_times", [0])
+    for sizes in ([1], [1, 1]):
+        (tmp_path / f"{len(sizes)}.jsonl").write_text("1\n")
+        with contextlib.suppress(UsageError):
+            (dataset := JsonlDataset(f"local://{tmp_path}/*.jsonl")).open(context)
+            assert dataset.get_shard_sizes() == sizes
 
 
 def test_phase_may_match_the_files_that_the_code_before_it_has_written(tmp_path, monkeypatch):

@@ -15,6 +15,7 @@ from torch.utils.data import IterableDataset
 from transformers import BatchEncoding
 
 from stepmark.data.arguments import check_strings
+from stepmark.data.rules import get_rules_version
 from stepmark.errors import UsageError
 from stepmark.integrations.metric_forwarder import MetricForwarder
 from stepmark.integrations.torch.loader import TorchLoader
@@ -74,6 +75,7 @@ class TrainerAdapter:
         self._worker, self._trainer, self._job_state = worker, trainer, job_state
         self._options, self._loader_process_local = options, loader_process_local
         self._best_model: BestModel | None = None
+        self._ended_loader: DataLoaderShard | None = None
         self._updates: list[list[Any]] = []
         """The microbatches of the current step's remaining updates. The last is its own."""
         self._metrics = MetricForwarder(worker)
@@ -198,6 +200,7 @@ class TrainerAdapter:
     def _iterate_microbatches(self) -> Iterator[Any]:
         """The Trainer asks for an update's microbatches once the previous update is complete."""
         while True:
+            self._mark_last_update()
             yield from self._updates[0]
             self._end_update()
             if not self._updates:
@@ -220,8 +223,19 @@ class TrainerAdapter:
         else:
             self._end_update()
             self._call_epoch_begin()
+        self._ended_loader = None
         if not self._updates:
             self._end_step()
+
+    def _mark_last_update(self) -> None:
+        """As in a plain run, `gather_for_metrics` then drops the padding of an epoch's end."""
+        is_last = not self._source.locate_step(self._get_update_index() + 1)[1]
+        if is_last and type(self._loader) is DataLoaderShard and get_rules_version() >= 6:
+            # A copy leaves the checked loader unchanged. Accelerate's reference to it is weak.
+            self._ended_loader = marker = object.__new__(type(self._loader))
+            vars(marker).update(vars(self._loader))
+            marker.begin()
+            marker.end_of_dataloader = True
 
     def _get_update_index(self) -> int:
         return self._loop.step + 1 - len(self._updates)
