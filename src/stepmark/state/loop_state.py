@@ -383,7 +383,9 @@ class LoopState:
         structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         self._origins.forget_unreachable(graph)
         # A tensor whose last hook was removed has no description.
-        current = {path: "" for path in (*structure.origins.values(), *owners) if path in initial}
+        # A module that has become another's submodule is an instance, whose fields have its hooks.
+        paths = [p for i, p in structure.origins.items() if structure.nodes[i].kind != "instance"]
+        current = {path: "" for path in (*paths, *owners) if path in initial}
         current |= describe_callables(callables)
         structure.callables = {path: d for path, d in current.items() if d != initial.get(path)}
         for path, description in structure.callables.items():
@@ -566,9 +568,13 @@ class LoopState:
         self.lost_names += self._check.start_loop(graph, iterator)
         reset_names = self._resets.start_loop(graph)
         self.lost_names += itertools.filterfalse(self.declarations.covers_name, reset_names)
-        self._known_callables = list_callables(owners := self._origins.list_owners(graph))
+        owners = self._origins.list_owners(graph)
+        # A step may attach an initial submodule again that the restore has removed.
+        earlier = self._origins.list_owners(self._origins.target.graph).items()
+        initial_owners = {p: v for p, v in earlier if hasattr(type(v), "named_modules")} | owners
+        self._known_callables = list_callables(initial_owners)
         self._initial_callables = describe_callables(self._known_callables)
-        self._hook_tables = HookTables(owners, self._origins.find_path)
+        self._hook_tables = HookTables(initial_owners, self._origins.find_path)
         for path, layout in self._saved_hook_layouts.items():
             if not self._hook_tables.restore_layout(
                 path, owners.get(path), layout, self._origins.objects, self.repeated_hooks

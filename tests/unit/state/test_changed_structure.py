@@ -286,7 +286,6 @@ def test_added_submodule_stores_only_the_changed_fields_of_a_shared_object():
     check_job(run_job)
 
 
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="attached_state_module_cannot_resume")
 def test_step_may_attach_another_module_of_the_state():
     def run_job(worker):
         model, spare = nn.Sequential(), nn.Linear(2, 2)

@@ -16,7 +16,7 @@ from stepmark.state.snapshot.fingerprints import Baseline, FindPath, Fingerprint
 from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scalar, list_reachable
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.owners import Owner
-from stepmark.state.snapshot.paths import ATTRIBUTES, SUBMODULES, join_attribute_path
+from stepmark.state.snapshot.paths import ADDED_PREFIX, ATTRIBUTES, SUBMODULES, join_attribute_path
 from stepmark.state.variables.clock_readings import is_clock_reading, is_later_reading
 from stepmark.state.variables.exemptions import AttributeHolder, is_exempt_class, is_output_file
 
@@ -148,7 +148,8 @@ class AttributeTracker:
         added_names = [
             prefix[:-1]
             for prefix, member in owner.members.items()
-            if prefix and "_modules" in vars(member) and self._find_path(member) is None
+            if prefix and "_modules" in vars(member)
+            if prefix.startswith(ADDED_PREFIX) or self._find_path(member) is None
         ]
         loaded = _omit_submodules(loaded, added_names)
         values = {name: v for name, v in values.items() if not self._is_declared(origin, name)}
@@ -339,7 +340,7 @@ class AttributeTracker:
 
 
 def _omit_submodules(values: dict[str, Any], names: Iterable[str]) -> dict[str, Any]:
-    """The node of a submodule that a step has added holds its attributes."""
+    """An added submodule has them in its node, and an attached one in another root's table."""
     if not (omitted := set(names)):
         return values
     return {name: v for name, v in values.items() if name.rpartition(".")[0] not in omitted}

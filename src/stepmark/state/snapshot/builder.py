@@ -260,9 +260,12 @@ class Builder:
             if kind != "object":
                 from stepmark.state.torch import modules
 
-                load = modules.load_module if kind == "module" else modules.load_optimizer
-                load(target, *items)
-                if kind == "optimizer":
+                if kind == "module":
+                    nodes, built = self._structure.nodes, self.objects.items() if items[3:] else ()
+                    built_ids = {id(value) for i, value in built if nodes[i].kind == "instance"}
+                    modules.load_module(target, *items, built_ids=built_ids)
+                else:
+                    modules.load_optimizer(target, *items)
                     self._loaded_optimizers[index] = target, items[0]
             elif index not in self.objects:
                 target.load_state_dict(items[0])

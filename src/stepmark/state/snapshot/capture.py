@@ -21,7 +21,7 @@ from stepmark.state.memory.ranges import (
     reduce_strides,
     run_copies,
 )
-from stepmark.state.snapshot.format import HEADER, Array, Structure, encode_header
+from stepmark.state.snapshot.format import HEADER, Array, Structure, Value, encode_header
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 
@@ -188,8 +188,7 @@ def group_regions(graph: Graph) -> list[Region]:
     return regions + overlapping
 
 
-def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Graph, Structure]:
-    """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
+def _add_state(state: object, origins: Origins) -> tuple[Graph, Value]:
     graph = origins.create_graph("snapshot")
     root = graph.add_root("state", state)
     owner_ids = graph.row_owner_ids & graph.copied_row_owner_ids  # A row precedes its array.
@@ -200,9 +199,17 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
         graph.row_owner_ids, graph.viewed_arrays = owner_ids, viewed_arrays
         graph.string_arrays = string_arrays
         root = graph.add_root("state", state)
-    saved_cursor = graph.add_root("cursor", cursor)
-    generators = graph.add_root("global generators", get_global_states())
-    origins.match_replacements(graph, root)  # A replacement's attributes need its origin.
+    return graph, root
+
+
+def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Graph, Structure]:
+    """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
+    for _ in range(2):
+        graph, root = _add_state(state, origins)
+        saved_cursor = graph.add_root("cursor", cursor)
+        generators = graph.add_root("global generators", get_global_states())
+        if not origins.match_replacements(graph, root):  # A replacement's attributes need it.
+            break
     origins.attributes.add_tables(graph)
     origins.match_replacements(graph, root)
     graph.number_copy_on_write_groups()

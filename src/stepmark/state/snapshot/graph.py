@@ -27,6 +27,7 @@ from stepmark.state.memory.ranges import (
 )
 from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Node, Value
 from stepmark.state.snapshot.owners import Owner, ValueOwner, is_library_loader
+from stepmark.state.snapshot.paths import ADDED_PREFIX
 from stepmark.state.torch.hook_tables import split_handle
 
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
@@ -92,7 +93,7 @@ class Graph:
         # While attributes are added: the ids of their owners, and the packages of those classes.
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
-        # By id of their root, the names of the submodules that are saved with all their fields.
+        # By id of their root, the names of the submodules that its table omits.
         self.added_names: dict[int, set[str]] = {}
         # By id of such a submodule, its fields, and then the reference to its node.
         self._added_fields: dict[int, Fields] = {}
@@ -388,7 +389,7 @@ class Graph:
         fields: dict[int, Any] = {id(module): read_fields(module) for module in added}
         if None in fields.values():
             return [None]  # The restore reports the difference.
-        self._added_fields |= fields
+        self._added_fields |= {i: v for i, v in fields.items() if i not in self._added_references}
         outer = self._owner_ids, self._owner_packages, self.select_fields
         self.select_fields = functools.partial(self.select_added_fields, self)
         self._enter_owner(owner)
@@ -576,7 +577,8 @@ class Graph:
         changes = self.find_submodule_changes(value)
         self.owners.append(self._attributes.TorchOwner(value, changes.names) if changes else owner)
         if changes:
-            self.added_names[id(value)] = {changes.names[id(module)] for module in changes.added}
+            names = changes.names.values()
+            self.added_names[id(value)] = {name for name in names if name.startswith(ADDED_PREFIX)}
         if node.kind == "module" and not self._is_target:
             node.items.append(self._add_value(owner.describe_export()))
             if changes:

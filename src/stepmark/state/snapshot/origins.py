@@ -76,7 +76,7 @@ class Origins:
     @suspend_garbage_collection()
     def __init__(self, state: object, program: str, job: JobContext) -> None:
         self.target = Target(state, Graph("initial"))
-        self.program = program
+        self._state, self.program = state, program
         self.classes = self.target.graph.classes
         self.objects: dict[str, Any] = {}
         # By id: the origin, the address of an array's data, and what keeps the id unique.
@@ -180,7 +180,12 @@ class Origins:
     def find_submodule_changes(self, root: Any) -> Any:
         """Return the SubmoduleChanges of an initial module, or None."""
         initial = self._initial_submodules.get(origin := self.find_path(root))
-        return initial.find_changes(root) if initial and origin is not None else None
+        if not initial or origin is None:
+            return None
+        return initial.find_changes(root, self._initial_submodules, self._list_roots)
+
+    def _list_roots(self) -> list[Any]:
+        return [owner.root for owner in Target(self._state).graph.owners]
 
     def _find_equal_function(self, value: Any) -> Any:
         """Return the initial function or partial that can replace `value`, or else `value`."""
@@ -241,8 +246,12 @@ class Origins:
             return path if type(value) is np.ndarray and get_address(value) == address else None
         return path if holder() is value else None
 
-    def match_replacements(self, graph: Graph, root: Value) -> None:
-        """Let a new module or state_dict object take the origin of the one that it replaced."""
+    def match_replacements(self, graph: Graph, root: Value) -> bool:
+        """Let a new module or state_dict object take the origin of the one that it replaced.
+
+        Return whether `graph` may be outdated, because another module may hold one of the two.
+        """
+        previous_entries = self._entries
         list_paths = functools.cache(lambda: index_paths(graph.nodes, root, graph.tables).items())
         required = {i: graph.objects[i] for i, n in enumerate(graph.nodes) if requires_target(n)}
         claimed = set(map(self.find_path, required.values()))
@@ -270,6 +279,7 @@ class Origins:
                 replacements[origin] = module
         if replacements:
             self._transfer_origins(replacements)
+        return self._entries is not previous_entries and len(self._initial_submodules) > 1
 
     def _transfer_origins(self, replacements: dict[str, Any]) -> None:
         self._entries = {i: e for i, e in self._entries.items() if e[0] not in replacements}

@@ -21,6 +21,8 @@ _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
 # Shared containers can have exponentially many paths. Only the first few are followed.
 _MAX_VISITS = 16
 ATTRIBUTES = "<attributes>"
+ADDED_PREFIX = "<added>"
+"""Of the name of a submodule that its root did not have initially. Its table omits those."""
 SUBMODULES = "<submodules>"
 """In the attribute table of a restore's target, the key that gives each submodule a key path."""
 

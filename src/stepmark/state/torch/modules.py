@@ -3,7 +3,7 @@
 import contextlib
 import copy
 import operator
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 import torch
@@ -59,9 +59,11 @@ def load_module(
     runtime: dict[str, Any],
     _export: Any = None,
     children: Children | None = None,
+    *,
+    built_ids: Container[int] = (),
 ) -> None:
     if children:
-        attach_children(module, children)
+        attach_children(module, children, built_ids)
     submodules = dict(module.named_modules())
     if differences := submodules.keys() ^ runtime["training"].keys():
         raise ValueError(f"submodules {sorted(differences)} exist on one side only")

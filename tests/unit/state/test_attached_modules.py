@@ -1,0 +1,211 @@
+"""Steps attach a module that the state also holds elsewhere, or replace one that it shares."""
+
+import copy
+
+import pytest
+
+from stepmark.errors import MismatchError
+from tests.unit.state.helpers import LocalWorker, check_job
+
+torch = pytest.importorskip("torch")
+nn = torch.nn
+
+
+class Scale(nn.Module):
+    def __init__(self, factor):
+        super().__init__()
+        self.factor, self.call_count = factor, 0
+        self.weight = nn.Parameter(torch.rand(()))
+
+    def forward(self, inputs):
+        self.call_count += 1
+        return inputs * self.factor * self.weight + 1 / self.call_count
+
+
+def create_state(is_model_first):
+    heads = nn.Sequential(Scale(0.5), Scale(1.5), Scale(2.5))
+    state = {"model": nn.Sequential(heads[0], Scale(0.25)), "heads": heads, "spare": Scale(1.25)}
+    return state if is_model_first else dict(reversed(state.items()))
+
+
+def append_spare(state, step):
+    if step == 1:
+        state["model"].append(state["spare"])
+
+
+def append_and_remove_spare(state, step):
+    state["model"].pop(-1) if step % 2 else state["model"].append(state["spare"])
+
+
+def replace_by_spare(state, step):
+    if step == 1:
+        state["model"][1] = state["spare"]
+
+
+def replace_by_spare_and_delete_its_key(state, step):
+    replace_by_spare(state, step)
+    if step == 3:
+        del state["spare"]
+
+
+def select_head(state, step):
+    state["model"][0] = state["heads"][step % 3]
+
+
+def select_head_once(state, step):
+    if step == 1:
+        state["model"][0] = state["heads"][2]
+
+
+def replace_selected_head_in_its_list(state, step):
+    select_head_once(state, step)
+    if step == 3:
+        state["heads"][2] = Scale(0.125)
+
+
+def copy_shared_head(state, step):
+    if step == 1:
+        state["model"][0] = copy.deepcopy(state["model"][0])
+
+
+def exchange_layers(state, step):
+    if step == 1:
+        state["model"][1], state["heads"][1] = state["heads"][1], state["model"][1]
+
+
+def move_head(state, step):
+    if step == 1:
+        state["model"].append(state["heads"].pop(1))
+    if step == 3:
+        state["heads"].append(state["model"].pop(-1))
+
+
+def move_spare(state, step):
+    if step == 1:
+        state["model"].append(state.pop("spare"))
+
+
+def select_head_by_key(state, step):
+    state["current"] = state["heads"][step % 3]
+
+
+def replace_key_of_shared_head(state, step):
+    if step == 1:
+        state["model"].append(state["spare"])
+    if step == 3:
+        state["spare"] = Scale(0.125)
+
+
+def move_shared_head(state, step):
+    if step == 1:
+        state["model"][0], state["model"][1] = state["model"][1], state["model"][0]
+
+
+def share_new_module(state, step):
+    if step == 1:
+        state["model"][1] = state["heads"][1] = Scale(0.125)
+
+
+def append_new_module_twice(state, step):
+    if step == 1:
+        state["heads"].append(state["model"].append(Scale(0.125))[-1])
+
+
+def copy_model(state, step):
+    if step == 1:
+        state["model"] = copy.deepcopy(state["model"])
+
+
+def promote_spare(state, step):
+    state["model"][1], state["spare"] = state["spare"], Scale(step / 8)
+
+
+def attach_to_each_other(state, step):
+    if step == 1:
+        state["model"].append(state["heads"][1])
+        state["heads"].append(state["model"][1])
+
+
+def append_and_extend_heads(state, step):
+    if step == 1:
+        state["model"].append(state["heads"])
+    if step in (2, 4):
+        state["heads"].append(Scale(0.75))
+
+
+def wrap_spare(state, step):
+    if step == 1:
+        state["model"].append(nn.Sequential(state["spare"], nn.Tanh()))
+
+
+@pytest.mark.parametrize("is_model_first", [True, False])
+@pytest.mark.parametrize(
+    "change_state",
+    [
+        append_spare,
+        append_and_remove_spare,
+        replace_by_spare,
+        replace_by_spare_and_delete_its_key,
+        select_head,
+        select_head_once,
+        replace_selected_head_in_its_list,
+        copy_shared_head,
+        exchange_layers,
+        move_shared_head,
+        share_new_module,
+        append_new_module_twice,
+        copy_model,
+        promote_spare,
+        move_head,
+        move_spare,
+        pytest.param(
+            select_head_by_key,
+            marks=pytest.mark.xfail(
+                strict=True, raises=MismatchError, reason="attached_state_module_cannot_resume"
+            ),
+        ),
+        replace_key_of_shared_head,
+        attach_to_each_other,
+        append_and_extend_heads,
+        wrap_spare,
+    ],
+)
+def test_steps_may_share_modules_between_keys(change_state, is_model_first, capsys):
+    def run_job(worker):
+        state = create_state(is_model_first)
+        for step in worker.steps(state):
+            change_state(state, step)
+            sum(module(torch.ones(())) for module in state.values()).backward()
+            for parameter in nn.ModuleDict(state).parameters():
+                parameter.data -= parameter.grad / 16
+                parameter.grad = None
+        layers = nn.ModuleDict(state).named_modules()
+        return [(n, m.factor, m.call_count, m.weight.item()) for n, m in layers if type(m) is Scale]
+
+    check_job(run_job)
+    assert "warning" not in capsys.readouterr().err
+
+
+class InitialOnlyIdentity(nn.Identity):
+    def __setstate__(self, fields):
+        raise AssertionError("an initial module needs no __setstate__")
+
+
+def test_attached_module_keeps_its_hooks_and_stores_no_constant_attribute(capsys):
+    def double_output(module, inputs, output):
+        return 2 * output
+
+    def run_job(worker):
+        model, spare = nn.Sequential(), InitialOnlyIdentity()
+        spare.ticket = "dummy-" + str(len(model))
+        spare.register_forward_hook(lambda module, inputs, output: output + 1)
+        for step in worker.steps({"model": model, "spare": spare}):
+            if step == 0:
+                model.append(spare)
+            if step == 1:
+                model[0].register_forward_hook(double_output)
+        return model[0] is spare, model(1)
+
+    assert (worker := LocalWorker(4, [1, 2, 3])).run_job(run_job) == (True, 4)
+    assert b"dummy-0" not in bytes(worker.snapshot)
+    assert "warning" not in capsys.readouterr().err
