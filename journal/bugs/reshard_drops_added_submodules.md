@@ -8,8 +8,11 @@ Status: fixed by a refusal
 
 **Twin.** The same change began to save hooks, which a resize no longer compared between the old ranks. Every new rank got those of rank 0.
 
-**Fix.** Both resizes are refused by name again. A module in `replicated_keys` or under DDP keeps its submodules.
+The tester also showed that a DDP model's added submodule was copied with its count of the rank's records, 72 instead of 96. The check of a model's values
+reads only its attribute table, which omits added submodules.
 
-**Tests.** `test_module_in_reshard_is_refused_if_steps_have_changed_its_submodules` and `test_hooks_that_steps_repeat_must_be_equal_on_the_old_ranks`. The script holds.
+**Fix.** All three resizes are refused by name again. A module in `replicated_keys` keeps its submodules.
+
+**Tests.** `test_module_in_reshard_is_refused_if_steps_have_changed_its_submodules` and the two tests after it. Both scripts hold.
 
 **Cost.** The node of a module whose added submodule cannot be pickled ends with one more item, `None`.

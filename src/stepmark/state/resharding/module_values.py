@@ -22,8 +22,8 @@ from stepmark.state.codec.containers import MAPPINGS
 from stepmark.state.codec.instances import get_fields
 from stepmark.state.digests import compute_state_digests
 from stepmark.state.resharding.module_nodes import list_attributes, list_runtime_values
-from stepmark.state.resharding.parts import OldSnapshot
-from stepmark.state.snapshot.format import Value, get_node_index
+from stepmark.state.resharding.parts import OldSnapshot, list_descendants
+from stepmark.state.snapshot.format import Structure, Value, get_node_index
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.paths import is_subpath, join_attribute_path, join_path, list_children
 from stepmark.state.torch.attributes import TorchOwner
@@ -66,6 +66,13 @@ def check_module_values(
     comparison = _Comparison(snapshot, origins, safe_indexes)
     for index, owner in owners.items():
         key = structure.origins[index]
+        if id(owner.root) not in declared_ids and _has_added_submodule(structure, index):
+            keys = json.dumps([*replicated_keys, key], ensure_ascii=False)
+            raise MismatchError(
+                f"the steps have added submodules to state key {key!r}, whose attributes may "
+                "belong to their rank. If all of its values are the same at any worker count, pass "
+                f"replicated_keys={keys} to worker.steps. Otherwise keep the worker count"
+            )
         if names := [
             f"state/{join_attribute_path(key, name)}"
             for name, member, saved, initial in _list_values(snapshot, index, owner)
@@ -79,6 +86,13 @@ def check_module_values(
                 "worker.steps. A sum over the rank's own records must be in the module's "
                 f"state_dict, and needs reshard={{{key!r}: function}}"
             )
+
+
+def _has_added_submodule(structure: Structure, index: int) -> bool:
+    """It is an instance in the last item of the module's node, and has no initial values."""
+    nodes: list[Any] = structure.nodes
+    indexes = list_descendants(structure, nodes[index].items[3:], follows_tables=False)
+    return any(nodes[each].kind == "instance" for each in indexes)
 
 
 def _list_values(

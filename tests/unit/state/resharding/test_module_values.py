@@ -262,3 +262,18 @@ def test_hooks_that_steps_repeat_must_be_equal_on_the_old_ranks():
     assert resize_model([0, 1]) == [4] * 3
     with pytest.raises(MismatchError, match="hooks or the setting of 'model' differently"):
         resize_model([1])
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_parallel_model_must_be_declared_if_steps_have_added_a_submodule(wrapper):
+    def create_state(_rank, world_size):
+        return {"model": WRAPPERS[wrapper](create_layer(), world_size)}
+
+    def add_counter(state, *_):
+        unwrap_model(state).append(nn.Identity())[-1].record_count = 24
+
+    parts = save_ranks(2, create_state, add_counter)
+    with pytest.raises(MismatchError, match=r'added submodules.*replicated_keys=\["model"\]'):
+        resize_ranks(parts, 3, create_state)
+    states = resize_ranks(parts, 3, create_state, replicated_keys=["model"])
+    assert [unwrap_model(state)[-1].record_count for state in states] == [24] * 3
