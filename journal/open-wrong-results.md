@@ -18,7 +18,7 @@ Names omit `test_`.
 | Steps that are read ahead | [Tried](bugs/collected_range.md). A `for` statement is exact or not according to what its body does. | `steps_that_a_for_statement_collects_are_refused` |
 | A program that is edited before its first run | An editor [looks like a child that generates it](bugs/generated_program_fails_recovery.md). | `program_that_is_edited_before_its_first_run_is_compared` |
 | A hook that an extension adds a second time | Without a reference step, it [looks like a hook that each process adds once](bugs/second_equal_hook_replaces_restored.md). | `first_step_may_add_a_hook_for_the_second_time` |
-| An extension, a file that is only read, or a late import's kernels | [Tried in part](bugs/uncompared_inputs.md): builds differ in their bytes, and a late digest hangs forked children. | `changed_extension_of_the_job_is_compared`, `kernels_of_a_late_import_of_torch_are_compared`, `changed_validation_dataset_is_refused_by_the_next_launch` |
+| An extension, a file that is only read, or a late import's kernels | [Tried](bugs/uncompared_inputs.md): builds differ in their bytes, saved digests of datasets refused a correct job, and a late digest hangs forked children. | `changed_extension_of_the_job_is_compared`, `kernels_of_a_late_import_of_torch_are_compared`, `changed_validation_dataset_is_refused_by_the_next_launch` |
 | Accelerate's end of an epoch | Fixed for a Trainer. [Tried](bugs/accelerate_misses_epoch_end.md) for a loop: the manual's recipe then updates at wrong batches. | `accumulation_ends_with_the_epoch` |
 | Files behind a `TorchLoader` | [Tried](bugs/torch_loader_accepts_changed_data.md): named directories, short arrays and a set-up's files each refused a correct job. Reading beyond the budget delays each launch by minutes. | `change_of_a_file_that_no_variable_names_is_refused`, `change_that_a_launch_does_not_compare_is_refused` |
 | Progress of a `TorchLoader`'s dataset in C or in an `mmap` | [Tried](bugs/dataset_progress_in_c_object.md): recoveries read the whole job again. | `resume_keeps_progress_that_a_dataset_has_in_a_c_library`, `resume_keeps_the_position_of_a_mapping_of_the_dataset` |
