@@ -103,3 +103,24 @@ and growth dissolves none. The cells are **simulated** as above, with weights an
 
 **Cost.** Up to 199 machines, a paced upload and its disk space grow by 20%, and a gated one by 30%. The effect on the lost time is not measured. `--failure-domain` avoids it.
 `test_small_fleet_survives_a_rack_that_no_failure_domain_names` passes for 160, 200 and 250 machines, and is an expected failure for 128.
+
+### Below 150 machines
+
+`python -m journal.experiments.unnamed_rack_parity` **simulates** the two remaining options, a still narrower code and more parity, with weights and four seeds. The default parity is 6 below 128 machines, and 8 from there.
+
+| Code | Stored bytes for each byte | 80 | 96 | 112 | 128 | 144 |
+|---|---|---|---|---|---|---|
+| 14 data fragments | 1.43 or 1.57 | 70-82% | 76-81% | 70-77% | 0-13% | 0-1% |
+| 12 | 1.5 or 1.67 | 72-76% | 71-77% | 36-70% | 0-7% | 0-1% |
+| 8 | 1.75 or 2 | 62-72% | 54-65% | 12-32% | 0-8% | 0-6% |
+| 24+12 | 1.5 | 70-72% | 74-76% | 7-21% | 0-10% | 0 |
+| 16+12 | 1.75 | 69-72% | 0-7% | 0 | 0 | 0 |
+| 16+16 | 2 | 10-39% | 0 | 0 | 0 | 0 |
+
+No narrower code removes the risk. More parity does from about 100 machines, so a fix is possible there. It was not adopted:
+
+- Every such fleet would store 17% to 40% more and rewrite all its objects after an upgrade, for a loss of a quarter of its machines that `--failure-domain` covers at no cost.
+- A parity above 8 is outside the range of `--parity-fragments`, and has run on no real fleet. The parity would also have to fall as a fleet grows past 160.
+- It helps only if a rack's hosts have consecutive names.
+
+Around 80 machines even twice the bytes fail, and at 64 or fewer no code helps, because the rack takes the voters' majority.

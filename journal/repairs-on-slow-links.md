@@ -19,5 +19,5 @@ A tester, a model, ran these on four shared cores, with each machine in its own 
 - An object leaves a slow agent only once, so a second slow agent would keep it.
 - A slow copy estimates its rebuild from one holder. A local one makes the rebuild look too cheap, and a slow one too expensive.
 - On equally slow links, an awaited upload times out its streams and narrows its code several times.
-- In several runs with a hung or slow holder, a signalled command had not exited after 30 s although `redundancy` was 2, also with `bc3e87d5`. Steps of 20 s may explain that. A run that logged the drains exited after 13 s.
+- In several runs with a hung or slow holder, a signalled command had not exited after 30 s although `redundancy` was 2, also with `bc3e87d5`. Steps of 20 s [explain that](bugs/signalled_command_waits_for_long_steps.md).
 - Fragments above 20 MB, and disks that hang below the file system, were not tried.

@@ -9,3 +9,6 @@
 - **Test.** `test_status_names_a_dead_name_server`. On real processes, the message appeared within 22 s.
 - **Cost.** For each coordinator, one lookup of each such name every 5 s.
 - **Left.** The recovery still waits for the server. A failure that affects only other machines or names shows in their logs, and in the status only after a restore has failed.
+- **Considered for the wait.** A file of addresses on each machine would serve only the names that this machine has looked up, and a spare has looked up few of the holders.
+  A complete fix sends each machine's numeric address beside its name, in every message that has an address. That changes the protocol, and the address that the leader sees may be wrong behind a NAT. Neither was built.
+  `test_restarted_process_knows_an_address_while_no_name_server_answers` is expected to fail.

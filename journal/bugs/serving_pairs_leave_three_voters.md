@@ -15,3 +15,8 @@ of the last machines then left no quorum.
 and the other choice loses a reclaimed job for certain. Three of six that end together still leave three voters, which is what survives the reclaim of a zone and one more loss.
 
 **Test.** `test_ending_serving_machines_in_pairs_keeps_five_voters`. The case of six machines is expected to fail.
+
+**Why no quorum rule serves both.** Let D, E and F of six machines get SIGTERM together. If their disks are reclaimed, the job must survive one more loss, so A and B must be a quorum.
+If they stay, it must survive the loss of A and B, so C, D, E and F must be one. Two quorums must share a node, and these share none, whatever the number or the weights of the voters.
+Five voters would only move the failure to the reclaim. No later event tells the cases apart, because a machine whose command has exited sends nothing.
+The same holds if two machines remain: they must be a quorum, and so must all the others.

@@ -15,3 +15,7 @@
 **Second fix.** The first waited for one failure timeout, and narrowed the manual's 15 s to that. The evacuation to two machines now waits for three, unless a
 voter is lost too. It costs 10 s of such a notice, so the simulator's deadline for two remaining machines rose by as much.
 `test_sigterm_to_the_last_two_machines_within_three_timeouts_costs_no_redundancy` fails without it.
+
+**Why the rest has no fix.** Once A and B are a quorum, C, D and E exit, and no later record reaches their disks. When A and B get SIGTERM too, the job could survive their loss only if C, D and E were a quorum as well.
+The two sets share no node, so both could commit. A longer wait before the evacuation only moves the limit, and must end within a notice of 30 s.
+`test_late_sigterm_to_the_last_two_machines_costs_no_redundancy` is the expected failure. Serving the job on all five machines restores its parity and its voters.

@@ -242,3 +242,17 @@ def test_short_repair_keeps_its_agent_if_all_links_are_slow(monkeypatch):
         cluster.signal_host(host, 30.0)
     cluster.wait_for_commands()
     assert cluster.list_events("rewrite") and not cluster.list_events("rewrite_failed")
+
+
+@pytest.mark.parametrize("step_seconds", [2.0, 60.0])
+def test_signalled_command_outlasts_the_repair_by_at_most_two_steps(step_seconds):
+    cluster = start_fleet(8, 2, step_seconds=step_seconds)
+    host = find_agent(cluster, 1).host
+    cluster.hosts[-1].disk.is_hung = True
+    cluster.signal_host(host)
+    cluster.run_for(cluster.config.failure_timeout)
+    cluster.run_until(
+        lambda: any(status.redundancy == 2 for status in cluster.list_statuses()), TIMEOUT_SECONDS
+    )
+    timeout = 2 * step_seconds + cluster.config.failure_timeout
+    cluster.run_until(lambda: host not in cluster.hosts, timeout)

@@ -104,3 +104,11 @@ def test_status_names_a_dead_name_server(name_server, monkeypatch, record, is_na
         coordinator._check_name_server(["a.test"])
     message = coordinator._create_status(0.0, False).message
     assert ("'a.test', because no name server answers" in message) == is_named
+
+
+@pytest.mark.xfail(strict=True, raises=socket.gaierror, reason="dead_name_server_is_not_named")
+def test_restarted_process_knows_an_address_while_no_name_server_answers(name_server):
+    assert resolver.resolve_addresses("a.test") == ["127.0.0.1"]
+    name_server.records["a.test"] = socket.EAI_AGAIN
+    resolver._entries.clear()
+    assert resolver.resolve_addresses("a.test") == ["127.0.0.1"]
