@@ -15,7 +15,7 @@ Names omit `test_`.
 | Adding to a listed mapped file | [Tried](bugs/mapped_array_progress_lost.md). `+= 1` and `= 1` leave the same bytes. | `repeated_step_adds_once_to_a_mapped_file_whose_writes_are_listed` |
 | A write to a listed constant's object | [Tried](bugs/listed_constant_copied.md): restoring into the constant broke four kinds of job. | `list_of_a_listed_constant_keeps_its_identity_after_a_write` |
 | A float that looks like a clock reading | [Tried](bugs/value_in_monotonic_range_lost.md). A reading is an ordinary float. | `value_with_the_form_of_a_monotonic_reading_is_named` |
-| Steps that are read ahead | [Tried](bugs/collected_range.md). A `for` statement is exact or not according to what its body does. | `steps_that_a_for_statement_collects_are_refused` |
+| Steps that a `for` statement reads ahead | [Tried](bugs/collected_range.md). Collecting steps and collecting their results look the same. | `for_statement_that_collects_the_steps_is_refused` |
 | A program that is edited before its first run | An editor [looks like a child that generates it](bugs/generated_program_fails_recovery.md). | `program_that_is_edited_before_its_first_run_is_compared` |
 | A hook that an extension adds a second time | Without a reference step, it [looks like a hook that each process adds once](bugs/second_equal_hook_replaces_restored.md). | `first_step_may_add_a_hook_for_the_second_time` |
 | An extension, a file that is only read, or a late import's kernels | [Tried](bugs/uncompared_inputs.md): builds differ in their bytes, saved digests of datasets refused a correct job, and a late digest hangs forked children. | `changed_extension_of_the_job_is_compared`, `kernels_of_a_late_import_of_torch_are_compared`, `changed_validation_dataset_is_refused_by_the_next_launch` |

@@ -1,11 +1,11 @@
-Status: limit. A `for` statement of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
+Status: limit. A `for` statement of the job that reads ahead, also through `pairwise` or for a pool, is not detected.
 
 # `list(worker.steps(state, range(n)))` finished the job with the initial state
 
 - **Found by** the tester of the worker, a model.
 - **Symptom.** The job exited 0 with `total` 0 instead of 9900.
 - **Cause.** An integer cannot record that it was read.
-- **Failed attempt.** Commit c726d2d failed a new job if no step had an effect and `state` changed afterwards. It missed
+- **Failed attempt.** [A check of effects](../experiments/idle_steps.patch) failed a new job if no step had an effect and `state` changed afterwards. It missed
   a recovery and a second launch, and it [failed correct jobs](search_without_matches_fails.md), so it was removed.
 - **Fix.** For the first batch of each process, a trace function waits for the first line of code outside the standard
   library and progress bars (`worker/read_ahead.py`). If the next request comes first, the batch was not applied, and the
@@ -46,3 +46,10 @@ A call whose result is discarded is accepted. Such a job's first step runs with 
 
 The last tester, a model, found that this refused `while (step := next(filtered, None)) is not None` if a listed `filter` skipped the first step, also of a resume.
 A call of `next` now never counts as a reduction, at no cost. The test is the case `request_filtered_steps`.
+
+**Pools.** `Pool.imap` requests all batches in a thread of its own, which was never traced. A thread is now traced too if it has no frame of the job, and a function of
+the standard library iterates in it. An executor that only calls `next` is still accepted. The test is `test_pool_that_reads_the_steps_ahead_is_refused`. It costs nothing in other jobs.
+
+**Why a `for` statement has no fix.** `steps.append(step)` and `losses.append(compute_loss(step))` both change an undeclared list, which every resume refuses by name. A job that ends before its
+first checkpoint gets a warning instead, and is correct unless the code after the loop was meant to be part of the steps. The failed attempt guessed that from a later change of `state`.
+`test_for_statement_that_collects_the_steps_is_refused` is expected to fail.

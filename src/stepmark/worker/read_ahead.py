@@ -5,6 +5,7 @@ requests, the first batch cannot have been applied.
 """
 
 import dis
+import inspect
 import itertools
 import sys
 import threading
@@ -35,7 +36,8 @@ class ConsumerTrace:
         self._frames = list(filter(_can_apply_batch, frames))
         # A debugger may own the trace function, and the job's thread may apply another's batches.
         is_main_thread = threading.current_thread() is threading.main_thread()
-        is_possible = is_main_thread and sys.gettrace() is None
+        is_pool_thread = not self._frames and _is_iterating_in_function(frames)
+        is_possible = (is_main_thread or is_pool_thread) and sys.gettrace() is None
         self._is_tracing = is_possible and not any(map(_is_in_for_statement, self._frames[:1]))
         self._is_collecting = any(map(_is_collecting_comprehension, self._frames[:1]))
         self.is_result_kept = any(map(_is_in_kept_comprehension, self._frames[:1]))
@@ -108,6 +110,12 @@ def _is_in_for_statement(frame: FrameType) -> bool:
     """An ordinary loop is not traced: before Python 3.13, that would keep its locals alive."""
     operations = frame.f_code.co_code[frame.f_lasti :: -2]
     return dis.opname[next(filter(None, operations))] in ("FOR_ITER", "SEND")  # 0 is a cache entry.
+
+
+def _is_iterating_in_function(frames: list[FrameType]) -> bool:
+    """Whether the innermost frame that is no generator requests the batch in a `for` statement."""
+    functions = (f for f in frames if not f.f_code.co_flags & inspect.CO_GENERATOR)
+    return any(map(_is_in_for_statement, itertools.islice(functions, 1)))
 
 
 def _is_collecting_comprehension(frame: FrameType) -> bool:

@@ -220,3 +220,33 @@ def test_resume_keeps_both_hooks_only_if_its_first_step_has_added_the_second(clu
     assert re.findall("factors: .*", cluster.run(target, **OPTIONS).read_log())[-1] == (
         "factors: 4 and 2"
     )
+
+
+POOL_JOB = """
+from multiprocessing.pool import ThreadPool
+
+def train(worker):
+    state = {"total": 0}
+    with ThreadPool(1) as pool:
+        for result in list(pool.imap(abs, worker.steps(state, range(3)))):
+            state["total"] += result
+"""
+
+
+def test_pool_that_reads_the_steps_ahead_is_refused(cluster, write_job):
+    cluster.run(write_job(POOL_JOB), exit_code=1, **OPTIONS)
+    assert "the next batch was requested before any code could apply" in cluster.read_log()
+
+
+COLLECTING_JOB = """
+def train(worker):
+    state, steps = {"total": 0}, []
+    for step in worker.steps(state, range(3)):
+        steps.append(step)
+    state["total"] += sum(steps)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="collected_range")
+def test_for_statement_that_collects_the_steps_is_refused(cluster, write_job):
+    cluster.run(write_job(COLLECTING_JOB), exit_code=1, **OPTIONS)

@@ -6,6 +6,7 @@ import heapq
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from multiprocessing.pool import Pool, ThreadPool
 
 import numpy as np
 import pytest
@@ -102,6 +103,26 @@ def request_explicitly(steps):
 )
 def test_steps_that_the_job_can_apply_are_accepted(consume):
     assert not is_refused(consume)
+
+
+def map_lazily(pool_class, steps):
+    with pool_class(1) as pool:
+        list(pool.imap_unordered(abs, steps))
+
+
+def request_in_a_thread(steps):
+    with ThreadPoolExecutor(1) as executor:
+        while executor.submit(next, steps, None).result() is not None:
+            pass
+
+
+def test_steps_that_a_pool_reads_in_its_own_thread_are_refused():
+    assert is_refused(lambda steps: map_lazily(ThreadPool, steps))
+    assert is_refused(lambda steps: map_lazily(Pool, track(steps, disable=True)))
+    assert not is_refused(lambda steps: map_lazily(ThreadPool, map(lambda s: s, steps)))  # noqa: C417
+    assert not is_refused(lambda steps: map_lazily(ThreadPool, (step for step in steps)))
+    assert not is_refused(request_in_a_thread)
+    assert not is_refused(lambda steps: request_in_a_thread(iter(track(steps, disable=True))))
 
 
 def resize_array(steps):
