@@ -382,6 +382,23 @@ def test_step_can_load_a_forwarding_wrapper():
     check_job(load_wrapper)
 
 
+def test_restore_does_not_make_a_forwarding_wrapper_run_global_hooks():
+    from torch.optim.optimizer import register_optimizer_step_post_hook
+
+    def run_job(worker):
+        class Wrapper(ForwardingWrapper):
+            def step(self):
+                self.inner.step()
+
+        optimizer, calls = Wrapper([torch.nn.Parameter(torch.ones(1))]), []
+        with register_optimizer_step_post_hook(lambda *_: calls.append(len(calls))):
+            for _ in worker.steps({"optimizer": optimizer, "calls": calls}):
+                optimizer.step()
+        return calls
+
+    check_job(run_job, step_count=2)
+
+
 def test_unsaved_alias_of_earlier_groups_is_kept_or_named():
     def reload_inner(optimizer):
         optimizer.inner.load_state_dict(optimizer.inner.state_dict())

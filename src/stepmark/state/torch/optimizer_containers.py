@@ -20,6 +20,7 @@ class OptimizerContainers:
         self._groups = list(self.param_groups or ())
         forwarded = {"state": self._state, "param_groups": self.param_groups}
         self._forwarded = {n: v for n, v in forwarded.items() if n not in self._fields}
+        self._class, self._step = type(optimizer), vars(type(optimizer)).get("step")
 
     def restore_groups(self, kept_ids: Container[int] = ()) -> None:
         """Refill and rebind the recorded groups, unless `kept_ids` has the id of a current one."""
@@ -45,7 +46,14 @@ class OptimizerContainers:
             self._fields["state"] = _refill_dict(self._state, loaded)
 
     def remove_added_fields(self) -> None:
-        """A field would hide a later replacement of the container that `__getattr__` returns."""
+        """A field would hide a later replacement of the container that `__getattr__` returns.
+
+        A load also makes `step` run the hooks, if the class skips `Optimizer.__init__`.
+        """
+        if self._step is not None and vars(self._class).get("step") is not self._step:
+            self._class.step = self._step
+        elif self._step is None and "step" in vars(self._class):
+            del self._class.step
         for name, container in self._forwarded.items():
             if container is not None and self._fields.get(name) is container:
                 del self._fields[name]
