@@ -5,7 +5,7 @@ import functools
 
 import pytest
 
-from stepmark.errors import MismatchError
+from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.function_keys import compute_function_key
 from stepmark.state.variables.exemptions import AttributeHolder
 from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
@@ -86,6 +86,10 @@ def add_layer_with_its_own_hook(model, step):
     model.append(SelfHooked())
 
 
+def add_layers_with_builtin_functions(model, step):
+    model.append(nn.TransformerEncoderLayer(2, 1, 4, activation="gelu" if step % 2 else torch.sin))
+
+
 @pytest.mark.parametrize(
     "change_model",
     [
@@ -99,6 +103,7 @@ def add_layer_with_its_own_hook(model, step):
         remove_initial_layer,
         repeat_initial_layers,
         add_layer_with_its_own_hook,
+        add_layers_with_builtin_functions,
     ],
 )
 def test_steps_may_add_and_remove_submodules(change_model, capsys):
@@ -143,6 +148,17 @@ def test_steps_may_create_metrics(has_initial_metric, capsys):
 
     check_job(run_job)
     assert "warning" not in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="added_library_submodules_cannot_resume")
+def test_added_submodule_may_hold_a_method_of_an_initial_one():
+    def run_job(worker):
+        model = nn.Sequential(nn.Tanh())
+        for _ in worker.steps({"model": model}):
+            model.append(Scale(0.5, model[0].forward))
+        return model(torch.ones(2)).tolist()
+
+    check_job(run_job)
 
 
 def create_hook(offset):
