@@ -154,8 +154,9 @@ have_all_tasks_exited() {
     local host hosts
     hosts=$(scontrol show hostnames "$(get_job_field NodeList)") && [ -n "$hosts" ] || return 1
     for host in $hosts; do
-        [ -e "$stepmark_result_file.exited/$host" ] || return 1
+        [ -e "$stepmark_result_file.exited/$host" ] || [ "$host" = "$stepmark_batch_host" ] || return 1
     done
+    [ -e "$stepmark_result_file.exited/$stepmark_batch_host" ] || has_lost_batch_host
 }
 
 stepmark_heartbeat_file="$stepmark_result_file.heartbeat"

@@ -168,6 +168,29 @@ def test_nodes_are_released_before_slurm_has_noticed_the_loss_of_the_batch_host(
     assert (tmp_path / "cancelled").exists()
 
 
+def run_without_batch_host(directory, monkeypatch, exit_code):
+    """Slurm still lists the failed batch host b. Each `sleep` of a task counts as 5 s."""
+    srun = "kill -KILL $PPID; sleep() { SECONDS=$((SECONDS + 5)); command sleep $1; }"
+    monkeypatch.setitem(PROGRAMS, "srun", f"{srun}; export -f sleep; {PROGRAMS['srun']}")
+    run_script(directory, exit_code, SLURMD_NODENAME="b", NODES="b a")
+
+
+def test_failed_job_releases_its_nodes_while_slurm_lists_the_batch_host(tmp_path, monkeypatch):
+    run_without_batch_host(tmp_path, monkeypatch, "1")
+    assert (tmp_path / "cancelled").exists()
+
+
+def test_failed_archive_copy_is_requeued_while_slurm_lists_the_batch_host(tmp_path, monkeypatch):
+    log_finish_in_srun(tmp_path, monkeypatch)
+    run_without_batch_host(tmp_path, monkeypatch, "75")
+    assert (tmp_path / "requeued").exists()
+
+
+def test_last_other_task_leaves_the_job_to_a_live_batch_host(tmp_path):
+    run_script(tmp_path, "1", SLURMD_NODENAME="b", NODES="b a")
+    assert not (tmp_path / "cancelled").exists()
+
+
 def test_job_keeps_its_own_environment_variables(tmp_path, monkeypatch):
     monkeypatch.setitem(PROGRAMS, "stepmark", 'echo "$RESULT_FILE $RUN_DIRECTORY $HOSTS"')
     environment = {"RESULT_FILE": "score.txt", "RUN_DIRECTORY": "mine", "HOSTS": "db"}
