@@ -6,17 +6,19 @@ Names omit `test_`.
 
 | Issue | Attempt or reason | Expected failure |
 |---|---|---|
-| Progress in a library's global or in C | [Tried](bugs/library_global_lost.md) for Python's globals. No object shows [those of C](bugs/opaque_object_progress_lost.md). | `global_of_a_library_is_not_lost`, `state_in_a_c_library_is_not_lost` |
+| Progress in a library's global, in C, in an `mmap` or in a progress bar | [Tried](bugs/library_global_lost.md) for Python's globals, the position and the bar, and [for an object's C part](bugs/opaque_object_progress_lost.md). No object shows the globals of C. | `global_of_a_library_is_not_lost`, `state_in_a_c_library_is_not_lost`, `c_part_of_an_object_with_python_fields_is_not_lost`, `position_of_an_mmap_is_not_lost`, `count_of_a_progress_bar_is_not_lost` |
 | The last checkpoint has no replay check | No step has followed it, so there is nothing to compare. A trial restore of earlier steps passes for a global that only an extension reads. An extra step would need a batch that does not exist, and would repeat the job's effects. | `extension_verifies_the_final_checkpoint` |
 | A step appends to a file | A log does the same, and is correct. Truncating the file would delete what others have appended. | `repeated_step_appends_once_to_a_file` |
 | A set of objects that hash by identity | Its order differs between two runs without a failure too. | `set_of_objects_that_hash_by_identity_keeps_its_order` |
 | A stored job lacks the newer checks of variables | Those checks also name correct jobs, such as one that assigns to a mapped file, and a stored job has no declaration that tells them apart. Applying them would end jobs that follow their release's manual. | `stored_job_keeps_or_names_an_environment_variable_with_a_computed_name` |
+| A shared submodule in a checkpoint of 0.5.0 | The layout [was never stored](bugs/switched_submodule_overwrites_shared_one.md). | `switched_submodule_is_restored_from_a_snapshot_without_its_layout` |
 | A changed archive | A writer can pass every check that a resume makes [without a key](archive-trust.md#limit). | `archive_that_was_changed_with_valid_checksums_is_refused` |
-| Adding to a listed mapped file | [Tried](bugs/mapped_array_progress_lost.md). `+= 1` and `= 1` leave the same bytes. | `repeated_step_adds_once_to_a_mapped_file_whose_writes_are_listed` |
-| A write to a listed constant's object | [Tried](bugs/listed_constant_copied.md): restoring into the constant broke four kinds of job. | `list_of_a_listed_constant_keeps_its_identity_after_a_write` |
+| Adding to a listed mapped file | [Tried](bugs/mapped_array_progress_lost.md). `+= 1` and `= 1` leave the same bytes. | `repeated_step_adds_once_to_a_mapped_file_whose_writes_are_listed`, `write_to_a_large_mapped_file_that_keeps_its_time_is_named` |
+| A write to a listed constant's object | [Tried](bugs/listed_constant_copied.md): restoring into the constant broke four kinds of job. | `list_of_a_listed_constant_keeps_its_identity_after_a_write`, `late_item_of_a_large_listed_constant_keeps_its_identity` |
 | A float that looks like a clock reading | [Tried](bugs/value_in_monotonic_range_lost.md). A reading is an ordinary float. | `value_with_the_form_of_a_monotonic_reading_is_named` |
 | Steps that a `for` statement reads ahead | [Tried](bugs/collected_range.md). Collecting steps and collecting their results look the same. | `for_statement_that_collects_the_steps_is_refused` |
 | A program that is edited before its first run | An editor [looks like a child that generates it](bugs/generated_program_fails_recovery.md). | `program_that_is_edited_before_its_first_run_is_compared` |
+| A library that only another program imports | [Tried](bugs/library_change_not_compared.md), which refused an unchanged job. For another environment, a resume would have to run an interpreter that the checkpoint names. | `library_that_only_another_program_imports_is_compared` |
 | A hook that an extension adds a second time | Without a reference step, it [looks like a hook that each process adds once](bugs/second_equal_hook_replaces_restored.md). | `first_step_may_add_a_hook_for_the_second_time` |
 | An extension, a file that is only read, or a late import's kernels | [Tried](bugs/uncompared_inputs.md): builds differ in their bytes, saved digests of datasets refused a correct job, and a late digest hangs forked children. | `changed_extension_of_the_job_is_compared`, `kernels_of_a_late_import_of_torch_are_compared`, `changed_validation_dataset_is_refused_by_the_next_launch` |
 | Accelerate's end of an epoch | Fixed for a Trainer. [Tried](bugs/accelerate_misses_epoch_end.md) for a loop: the manual's recipe then updates at wrong batches. | `accumulation_ends_with_the_epoch` |

@@ -16,3 +16,6 @@ then committed checkpoints, but its resume with other arguments failed in anothe
 snapshot is better than that. Raising the limit everywhere would change which deep attributes a stored job saves.
 
 **Test.** `test_deep_value_is_saved` in `tests/unit/state/test_known_issues.py`, which is expected to fail.
+
+**Shared tuples.** [One node for each tuple object](../experiments/state_attempts.py) makes the snapshot linear. It also refuses a resize whose two keys hold one constant tuple, because the
+interpreter decides which equal tuples are one object. Sharing only very large tuples is left to try. `test_shared_tuples_are_saved_once` is expected to fail.

@@ -18,3 +18,7 @@ Status: closed, except for the libraries of a program that `subprocess` starts
 A child of `multiprocessing` logs each library that it imports, so `test_dependency_that_only_a_child_imports_is_compared` passes.
 Fingerprinting every installed distribution was rejected by reasoning: it would refuse resumes for packages that nothing imports. Another
 program may have another interpreter, whose libraries the worker cannot look up at a resume.
+
+**Attempt for `subprocess`.** With [a patch](../experiments/program_libraries.patch), a program in the worker's environment logs its packages, and the worker looks up their versions. It refused the upgrade,
+and also an unchanged job whose step extends `sys.path`, because the worker then finds another version than at the resume. It was dropped.
+A lookup on the initial `sys.path` is left to try, and would not cover another environment. `test_library_that_only_another_program_imports_is_compared` is expected to fail.

@@ -21,3 +21,6 @@ it counts only if the job's code has its name or, since the second fix, has writ
 The program `torch_default_dtype_set_once_late` needs no correction now. The script holds.
 
 **Cost.** Nine reads and a copy of the environment at each snapshot.
+
+**Attempts with their code.** [Comparing the libraries' globals](../experiments/state_attempts.py) also names `tempfile.tempdir`, a cache. Reading an `mmap`'s position names a job that seeks before each read, and
+reading a progress bar's count names every bar. In each case the correct job leaves the same change as the wrong one.

@@ -25,3 +25,6 @@ by name, which its harness accepts once it looks for `no checkpoint holds the va
 
 **Cost.** A job that only collects such instances needs one more name in `process_local`. A start took 0.3 s and 15 MiB for a
 million listed instances (measured once). If the state has a collection of their class, one snapshot reads the constant whole.
+
+**Attempt for a write.** [Refusing a resume whose object differs](../experiments/state_attempts.py) also refuses a listed buffer that each step overwrites, which is exact.
+A search without the limit of items would index the whole constant in each process, which listing it is meant to avoid. `test_late_item_of_a_large_listed_constant_keeps_its_identity` is expected to fail.

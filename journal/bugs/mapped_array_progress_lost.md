@@ -26,3 +26,6 @@ harness takes the refusal's text, `no checkpoint holds the value of`, for a repo
 
 **Cost.** A new file that the loop only reads is hashed at each snapshot until it is listed; not measured.
 A scratch file that each step overwrites must be listed too, or a resume is refused.
+
+**Attempt for tmpfs.** [Hashing every mapped file](../experiments/state_attempts.py) reads a constant corpus whole at each snapshot.
+`test_write_to_a_large_mapped_file_that_keeps_its_time_is_named` is expected to fail.

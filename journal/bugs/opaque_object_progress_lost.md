@@ -22,3 +22,6 @@ The position of a `zlib` decompressor is read. [Unverified variables](../unverif
 refusal's text, `no checkpoint holds the value of`, for a report.
 
 **Cost.** Each snapshot scans an unchanged table in memory until its connection is listed; not measured.
+
+**Attempt for the C part.** [Naming each unpicklable object with C fields](../experiments/state_attempts.py) also names a subclass of `socket`, which holds no progress.
+`test_c_part_of_an_object_with_python_fields_is_not_lost` is expected to fail.

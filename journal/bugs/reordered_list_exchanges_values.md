@@ -30,3 +30,5 @@ program with two like-shaped items in a list, as the prototype above did. That w
 an option that every resume needs would also waive the checks above.
 
 **Test.** `test_list_whose_items_began_equal_needs_a_confirmation`. `test_reordered_layers_keep_their_values`. `test_layers_that_a_changed_index_selects_keep_their_values` is expected to fail.
+
+**Attempt.** [That refusal](../experiments/state_attempts.py) rejects the changed index, and the extension of the unchanged job as well.

@@ -17,3 +17,5 @@ compared, instead of their positions. The final version passed that seed and 300
 
 **Cost.** While a module has a shared submodule at a new position, each snapshot walks the state's objects once more for it, without reading arrays. Not measured.
 Checkpoints that earlier releases took after such a step still restore wrongly, as they lack the layout.
+Which of the two modules a key held was never stored, and the saved parameters cannot tell a shared module from one with tied weights.
+`test_switched_submodule_is_restored_from_a_snapshot_without_its_layout` is expected to fail.

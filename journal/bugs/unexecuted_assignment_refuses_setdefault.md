@@ -17,3 +17,5 @@ A new job is refused for it even without the unexecuted assignment. The check se
 `tests/unit/state/test_hidden_progress.py`. The last is expected to fail.
 
 **Cost.** On Python 3.11, an unexecuted `update` with a computed default [now refuses a recovery](unexecuted_update_refuses_setdefault.md).
+
+**Attempt.** [Accepting a variable whose defaults have all been equal](../experiments/state_attempts.py) passes the correct job. With `str(step // 3)` and a resume at step 3, it gives a wrong result.

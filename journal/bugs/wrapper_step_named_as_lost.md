@@ -11,3 +11,5 @@ Status: open
 (measured). Ignoring the replacement could therefore give a wrong result, and making it before the loop would change the job. It can list the name in `process_local`.
 
 **Test.** `test_step_can_load_a_forwarding_wrapper`, which is expected to fail.
+
+**Attempt.** [Ignoring the replacement](../experiments/state_attempts.py) let a global hook run 9 times instead of 12. Saving it as a setting is left to try, and would need the check of variables to unwrap each optimizer's `step`.

@@ -1,8 +1,10 @@
 """Corners of the state. docs/known-issues.md describes those that are marked `known_issue`."""
 
+import _random
 import calendar
 import ctypes
 import io
+import mmap
 import os
 import shutil
 import sys
@@ -14,6 +16,8 @@ import pytest
 
 from stepmark.errors import UsageError
 from stepmark.state import compute_state_digests
+from stepmark.state.snapshot.origins import Origins
+from stepmark.state.variables import constant_links, mapped_files
 from tests.unit.state.helpers import (
     LocalWorker,
     LostVariablesError,
@@ -314,3 +318,75 @@ def test_list_of_a_listed_constant_keeps_its_identity_after_a_write():
         return state["is_same"]
 
     check_exact_or_refused(run_job)
+
+
+@known_issue
+def test_c_part_of_an_object_with_python_fields_is_not_lost():
+    class Simulator(_random.Random):
+        pass
+
+    def run_job(worker):
+        simulator = Simulator(1)
+        simulator.name = "simulator"
+        for _ in worker.steps(state := []):
+            state.append(simulator.random())
+        return state
+
+    check_exact_or_refused(run_job)
+
+
+@known_issue
+def test_position_of_an_mmap_is_not_lost(tmp_path):
+    def run_job(worker):
+        with open(tmp_path / "input", "rb") as file:
+            mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        for _ in worker.steps(state := []):
+            state.append(mapping.read(1))
+        return state
+
+    (tmp_path / "input").write_bytes(bytes(range(8)))
+    check_exact_or_refused(run_job)
+
+
+@known_issue
+def test_write_to_a_large_mapped_file_that_keeps_its_time_is_named(tmp_path):
+    def run_job(worker):
+        os.utime(tmp_path / "counts", (0, 0))
+        counts = np.memmap(tmp_path / "counts", np.int64, "r+")
+        for _ in worker.steps({}):
+            counts[0] += 1
+            os.utime(tmp_path / "counts", (0, 0))  # tmpfs leaves it unchanged.
+
+    (tmp_path / "counts").write_bytes(bytes(mapped_files.SMALL_FILE_BYTES + 8))
+    (worker := LocalWorker(1, [-1])).run_job(run_job)
+    assert worker.loop_state.changed_names == ["counts<writes>"]
+
+
+@known_issue
+def test_late_item_of_a_large_listed_constant_keeps_its_identity(monkeypatch):
+    def run_job(worker):
+        routes, state = [[index] for index in range(100)], {}
+        for _ in worker.steps(state, process_local=["routes"]):
+            state["is_same"] = state.setdefault("best", routes[-1]) is routes[-1]
+        return state["is_same"]
+
+    monkeypatch.setattr(constant_links, "MAX_ITEM_COUNT", 10)
+    check_exact_or_refused(run_job)
+
+
+@known_issue
+def test_switched_submodule_is_restored_from_a_snapshot_without_its_layout(monkeypatch):
+    torch = pytest.importorskip("torch")
+
+    def run_job(worker):
+        heads = torch.nn.ModuleList(torch.nn.PReLU(init=index) for index in range(2))
+        model = torch.nn.Sequential(heads[0])
+        for _ in worker.steps([heads, model]):
+            model[0] = heads[1]
+        return [head.weight.item() for head in heads]
+
+    with monkeypatch.context() as patch:  # As in release 0.5.0.
+        patch.setattr(Origins, "find_submodule_changes", lambda *_: None)
+        (first := LocalWorker(1, [-1])).run_job(run_job)
+    (second := LocalWorker(2)).snapshot = first.snapshot
+    assert second.run_job(run_job) == [0, 1]

@@ -311,6 +311,14 @@ def test_kernels_of_a_late_import_of_torch_are_compared(tmp_path, monkeypatch):
 RUN_SCRIPT = "subprocess.check_call([sys.executable, 'job/script.py'])"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="library_change_not_compared")
+def test_library_that_only_another_program_imports_is_compared(tmp_path):
+    Project(tmp_path, "pass").write("job/script.py", "import cleaning")
+    body = f"import subprocess\nrestore()\n{RUN_SCRIPT}"
+    project = upgrade_dependency_after_a_run(tmp_path, body)
+    assert "dependency is 2.0, expected 1.0" in project.run()
+
+
 @pytest.mark.parametrize(
     ("statement", "name"),
     [(RUN_SCRIPT, "script"), (RUN_SCRIPT, "helper"), ("runpy.run_path('job/helper.py')", "helper")],
@@ -440,3 +448,13 @@ def test_submodule_that_a_library_generates_is_not_the_jobs(tmp_path, monkeypatc
         monkeypatch.setitem(sys.modules, name, SimpleNamespace(__file__=f"{tmp_path}/kernel.py"))
     assert "numpy" in sys.modules and not is_job_module("numpy.generated.kernel")
     assert is_job_module("generated_kernel")
+
+
+def test_vendored_path_of_a_step_does_not_refuse_the_library_of_another_program(tmp_path):
+    body = f"import subprocess\nrestore()\nsys.path.insert(0, 'vendor')\n{RUN_SCRIPT}"
+    project = Project(tmp_path, body)
+    project.write("job/script.py", "import cleaning")
+    install_library(project, "2.0", "cleaning")
+    (project.directory / "path").rename(project.directory / "vendor")
+    install_library(project, "1.0", "cleaning")
+    assert project.run() == project.run() == UNCHANGED
