@@ -13,7 +13,7 @@ import time
 import zlib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from importlib.machinery import SourceFileLoader, SourcelessFileLoader
+from importlib.machinery import PathFinder, SourceFileLoader, SourcelessFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
@@ -35,10 +35,14 @@ IMPORT_LOG_VARIABLE = "STEPMARK_IMPORT_LOG"
 """Names the file to which a worker and its child processes append their imports."""
 TARGET_PACKAGE_VARIABLE = "STEPMARK_TARGET_PACKAGE"
 """Tells a child process that is not forked the package of a MODULE:FUNCTION target."""
+SEARCH_PATH_VARIABLE = "STEPMARK_SEARCH_PATH"
+"""The worker's sys.path at the end of the job's import."""
 LIBRARIES = ("numpy", "scipy", "torch", "jax")
 """They are logged whichever code imports them."""
 DEPENDENCY_PREFIX = "dependency:"
 """Of the key of a loaded library that no file of the job imports."""
+SHADOWING_PREFIX = f"{DEPENDENCY_PREFIX}shadowing:"
+"""The same, if a directory that was added to sys.path has replaced another installed copy."""
 GENERATED = "generated"
 """Replaces the digest of another program's file that was newer than the worker at its first run."""
 START_TIME = time.time()
@@ -85,6 +89,7 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
         module_name = location
     _log_started_programs()
     module = importlib.import_module(module_name)
+    os.environ[SEARCH_PATH_VARIABLE] = os.pathsep.join(map(str, sys.path))
     function = getattr(module, name, None)
     if not callable(function):
         raise UsageError(f"{location} has no function named {name!r}")
@@ -270,7 +275,15 @@ def log_dependencies(module_names: Iterable[str]) -> None:
     for package in sorted(packages.difference(LIBRARIES)):
         is_logged = LIBRARY_PREFIX + package in _library_versions
         if not is_logged and (version := find_version(package, _is_job_code)):
-            _log_import(DEPENDENCY_PREFIX + package, version, "")
+            prefix = SHADOWING_PREFIX if _is_shadowing(package) else DEPENDENCY_PREFIX
+            _log_import(prefix + package, version, "")
+
+
+def _is_shadowing(package: str) -> bool:
+    loaded = getattr(sys.modules.get(package), "__dict__", {}).get("__spec__")
+    directories = os.environ.get(SEARCH_PATH_VARIABLE)
+    installed = directories and PathFinder.find_spec(package, directories.split(os.pathsep))
+    return bool(loaded and installed and loaded.origin != installed.origin)
 
 
 def get_library_name(key: str) -> str | None:
@@ -337,6 +350,8 @@ def predict_import(key: str, saved: Import) -> Import:
     """
     if key in LIBRARIES:
         return Import(_read_version(key) or saved.fingerprint, "")
+    if key.startswith(SHADOWING_PREFIX):
+        return saved
     if package := get_library_name(key):
         return Import(find_version(package, _is_job_code) or saved.fingerprint, "")
     found = [

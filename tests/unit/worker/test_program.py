@@ -263,6 +263,22 @@ def test_dependency_that_only_a_child_imports_is_compared(tmp_path):
     assert "dependency is 2.0, expected 1.0" in project.run()
 
 
+@pytest.mark.parametrize(
+    "call",
+    ["import_helper()", "import_in_child('fork')", "import_helper(); import_in_child('spawn')"],
+)
+def test_dependency_that_shadows_an_installed_one_is_compared_only_at_its_import(tmp_path, call):
+    project = Project(tmp_path, f"restore()\n{call}")
+    install_library(project, "1.0", "cleaning")
+    project.write("job/helper.py", "import sys\nsys.path.insert(0, 'vendor')\nimport cleaning")
+    project.write("vendor/dependency.py", "")
+    project.write("vendor/dependency-0.1.dist-info/RECORD", "dependency.py,,\n")
+    assert project.run() == project.run() == UNCHANGED
+    vendor = project.directory / "vendor"
+    (vendor / "dependency-0.1.dist-info").rename(vendor / "dependency-0.2.dist-info")
+    assert "dependency is 0.2, expected 0.1" in project.run()
+
+
 def test_error_type_tells_the_leader_that_only_libraries_differ(tmp_path):
     body = "try: restore()\nexcept Exception as error: print(type(error).__name__); sys.exit()\n"
     body += "import cleaning"
