@@ -5,7 +5,7 @@ import copy
 import pytest
 
 from stepmark.errors import MismatchError
-from tests.unit.state.helpers import LocalWorker, check_job
+from tests.unit.state.helpers import LocalWorker, check_job, track_state
 
 torch = pytest.importorskip("torch")
 nn = torch.nn
@@ -209,3 +209,21 @@ def test_attached_module_keeps_its_hooks_and_stores_no_constant_attribute(capsys
     assert (worker := LocalWorker(4, [1, 2, 3])).run_job(run_job) == (True, 4)
     assert b"dummy-0" not in bytes(worker.snapshot)
     assert "warning" not in capsys.readouterr().err
+
+
+def test_snapshot_reads_the_state_twice_however_many_modules_attach_one():
+    class Counter:
+        def state_dict(self):
+            calls.append(None)
+            return {}
+
+        def load_state_dict(self, _saved):
+            pass
+
+    calls, encoder, models = [], nn.Identity(), [nn.Sequential() for _ in range(20)]
+    loop_state = track_state([Counter(), encoder, models])
+    for model in models:
+        model.append(encoder)
+    calls.clear()
+    loop_state.capture_snapshot(None)
+    assert len(calls) == 2

@@ -386,7 +386,7 @@ def test_switched_submodule_is_restored_from_a_snapshot_without_its_layout(monke
         return [head.weight.item() for head in heads]
 
     with monkeypatch.context() as patch:  # As in release 0.5.0.
-        patch.setattr(Origins, "find_submodule_changes", lambda *_: None)
+        patch.setattr(Origins, "find_submodule_changes", lambda *_, **__: None)
         (first := LocalWorker(1, [-1])).run_job(run_job)
     (second := LocalWorker(2)).snapshot = first.snapshot
     assert second.run_job(run_job) == [0, 1]

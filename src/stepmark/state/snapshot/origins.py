@@ -7,7 +7,7 @@ import enum
 import functools
 import sys
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any
 
@@ -172,17 +172,21 @@ class Origins:
         graph = Graph(mode)
         graph.is_initial = lambda value: self.find_path(value) is not None
         graph.list_deleted_names = self.attributes.list_deleted_names
-        graph.find_submodule_changes = self.find_submodule_changes
+        graph.find_submodule_changes = functools.partial(
+            self.find_submodule_changes, list_roots=functools.cache(self._list_roots)
+        )
         graph.select_added_fields = self.attributes.select_added_fields
         graph.find_equal_function = self._find_equal_function
         return graph
 
-    def find_submodule_changes(self, root: Any) -> Any:
+    def find_submodule_changes(
+        self, root: Any, list_roots: Callable[[], list[Any]] | None = None
+    ) -> Any:
         """Return the SubmoduleChanges of an initial module, or None."""
         initial = self._initial_submodules.get(origin := self.find_path(root))
         if not initial or origin is None:
             return None
-        return initial.find_changes(root, self._initial_submodules, self._list_roots)
+        return initial.find_changes(root, self._initial_submodules, list_roots or self._list_roots)
 
     def _list_roots(self) -> list[Any]:
         return [owner.root for owner in Target(self._state).graph.owners]

@@ -55,11 +55,11 @@ class InitialSubmodules:
         positions = {(self._find_path(module), name) for name, module in modules.items()}
         positions ^= {(origin, name) for origin, (name, *_) in self._by_origin.items()}
         origins = {origin for origin, _ in positions}  # Of the moved, added and removed ones.
-        others = {origin: each for origin, each in initial_roots.items() if each is not self}
-        if origins and any(each._by_origin.keys() & origins for each in others.values()):
+        others = (each for each in initial_roots.values() if each is not self)
+        if origins and any(each._by_origin.keys() & origins for each in others):
             for other_root in list_roots():
-                if (origin := self._find_path(other_root)) is not None and origin in others:
-                    shared |= others[origin]._select_kept_submodules(other_root)
+                if (other := initial_roots.get(self._find_path(other_root), self)) is not self:
+                    shared |= other._select_kept_submodules(other_root)
         if _list_edges(modules) == self._edges and origins.isdisjoint(shared):
             return None
         changes, known = SubmoduleChanges({}, [], []), shared | self._by_origin
