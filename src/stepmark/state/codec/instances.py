@@ -193,7 +193,7 @@ def find_constant_name(value: Any) -> str | None:
         is_named = get_package(value) in ("builtins", "numpy", "sklearn") or (
             type(value) is types.FunctionType and is_installed_module(str(value.__module__))
         )
-        if type(value) is types.BuiltinFunctionType and get_package(value) == "torch":
+        if get_package(value) == "torch" and type(value) is types.BuiltinFunctionType:
             name, is_named = f"{value.__module__}:{value.__name__}", True
         if is_named and find_class(name) is value:
             return name if get_package(value) != "builtins" or value in DTYPE_CLASSES else None
