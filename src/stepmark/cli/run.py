@@ -5,7 +5,7 @@ import signal
 import socket
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Annotated
 
@@ -219,12 +219,14 @@ def run_machine(
 
 def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
     from stepmark.launch.launcher import run_launch  # Slow to import.
+    from stepmark.launch.setup_heartbeat import SetupHeartbeat
     from stepmark.launch.upgrade_backup import UpgradeBackup, describe_backup
 
     try:
         with ProgressDisplay(ArchiveAdvice(plan.job, sys.argv[1:])) as display:
             backup = UpgradeBackup(plan, display)
-            status = run_launch(plan, backup, keep_serving, is_terminating=is_terminating)
+            with closing(SetupHeartbeat(plan, backup)) as observer:
+                status = run_launch(plan, observer, keep_serving, is_terminating=is_terminating)
             display.show_variables(status)
             display.show_launch_warnings(status)
             display.show_archive_advice(status)

@@ -3,6 +3,7 @@
 The leader of an accepted launch keeps rewriting one file. Another job continues the archive only
 if the archive has that launch's outcome, or once the file has stayed unchanged for its timeout.
 So does another launch of the same job, because it may run on a copy of the job's directories.
+Until a resume is accepted, its launchers rewrite a second file, which they then delete.
 """
 
 import struct
@@ -17,6 +18,7 @@ from stepmark.parts.external_directory import ExternalDirectory, open_external_d
 from stepmark.quorum.record import ArchiveState, ControlRecord
 
 HEARTBEAT_PREFIX = "heartbeat."
+SETUP_SUFFIX = ".setup"
 EXPIRY_INTERVALS = 4
 """An interval is one failure timeout, so the file outlasts a change of the leader."""
 MAX_TIMEOUT_SECONDS = 600.0
@@ -53,10 +55,20 @@ def write_heartbeat(
     generation, vector = record.launch.first_generation, record.archive.version_vector
     if _find_other_launch(directory, record.job_id, generation, record.archive):
         return
-    timeout_milliseconds = round(1000 * EXPIRY_INTERVALS * interval_seconds)
     launch_id = max(vector, key=vector.__getitem__, default=0)
-    heartbeat = _Heartbeat(generation, timeout_milliseconds, time.time_ns(), launch_id)
-    directory.write(f"{HEARTBEAT_PREFIX}{record.job_id}", _LAYOUT.pack(*heartbeat))
+    content = _encode_heartbeat(interval_seconds, generation, launch_id)
+    directory.write(_format_name(record.job_id), content)
+
+
+def write_setup_heartbeat(
+    directory: ExternalDirectory, job_id: int, interval_seconds: float
+) -> None:
+    if _find_writer(directory.list_sizes()) == job_id:
+        directory.write(_format_name(job_id) + SETUP_SUFFIX, _encode_heartbeat(interval_seconds))
+
+
+def delete_setup_heartbeat(directory: ExternalDirectory, job_id: int) -> None:
+    directory.delete(_format_name(job_id) + SETUP_SUFFIX)
 
 
 def check_writer_has_ended(
@@ -69,15 +81,17 @@ def check_writer_has_ended(
     With may_compare_clocks, the file's age shortens the wait, so a later check must follow.
     """
     job_id = _find_writer(directory.list_sizes())
-    first = _read_heartbeat(directory, job_id)
-    if first is None or _has_outcome(directory, job_id, first):
-        return
-    age_seconds = first.get_age_seconds() * may_compare_clocks
-    if _wait_for_renewal(directory, job_id, first, age_seconds, handle_poll):
-        raise UsageError(
-            f"{directory.url} is the archive of a job that still runs; "
-            "end that job first, or pass another --archive"
-        )
+    leader_name = _format_name(job_id)
+    for name in (leader_name + SETUP_SUFFIX, leader_name):
+        first = _read_heartbeat(directory, name)
+        if first is None or (name == leader_name and _has_outcome(directory, job_id, first)):
+            continue
+        age_seconds = first.get_age_seconds() * may_compare_clocks
+        if _wait_for_renewal(directory, name, first, age_seconds, handle_poll):
+            raise UsageError(
+                f"{directory.url} is the archive of a job that still runs; "
+                "end that job first, or pass another --archive"
+            )
 
 
 def check_other_launch_has_ended(
@@ -90,7 +104,8 @@ def check_other_launch_has_ended(
     """Raise UsageError if a launch of job_id runs that did not begin in first_generation."""
     if (first := _find_other_launch(directory, job_id, first_generation, state)) is None:
         return
-    renewed = _wait_for_renewal(directory, job_id, first, first.get_age_seconds(), handle_poll)
+    name, age_seconds = _format_name(job_id), first.get_age_seconds()
+    renewed = _wait_for_renewal(directory, name, first, age_seconds, handle_poll)
     if renewed and not renewed.is_of_launch(first_generation, state):
         raise UsageError(
             f"{directory.url} is the archive of another copy of this job's run directories, which "
@@ -106,12 +121,13 @@ def check_import_destination(url: str | None) -> None:
 
 
 def list_other_heartbeats(names: Collection[str], job_id: int) -> list[str]:
-    own_name = f"{HEARTBEAT_PREFIX}{job_id}"
+    """Return all but that of job_id's leader."""
+    own_name = _format_name(job_id)
     return [
         name
         for name in sorted(names)
         if name.startswith(HEARTBEAT_PREFIX)
-        and name.removeprefix(HEARTBEAT_PREFIX).isdecimal()
+        and name.removeprefix(HEARTBEAT_PREFIX).partition(SETUP_SUFFIX)[0].isdecimal()
         and name != own_name
     ]
 
@@ -120,7 +136,7 @@ def _find_other_launch(
     directory: ExternalDirectory, job_id: int, first_generation: int, state: ArchiveState
 ) -> _Heartbeat | None:
     """Return an unexpired heartbeat. Its age counts, or each resume would wait for the timeout."""
-    heartbeat = _read_heartbeat(directory, job_id)
+    heartbeat = _read_heartbeat(directory, _format_name(job_id))
     if heartbeat is None or heartbeat.is_of_launch(first_generation, state):
         return None
     is_expired = abs(heartbeat.get_age_seconds()) >= heartbeat.timeout_seconds
@@ -129,7 +145,7 @@ def _find_other_launch(
 
 def _wait_for_renewal(
     directory: ExternalDirectory,
-    job_id: int,
+    name: str,
     first: _Heartbeat,
     age_seconds: float,
     handle_poll: Callable[[], None],
@@ -139,7 +155,7 @@ def _wait_for_renewal(
     while time.monotonic() < deadline:
         time.sleep(first.timeout_seconds / POLLS_PER_TIMEOUT)
         handle_poll()
-        if (heartbeat := _read_heartbeat(directory, job_id)) != first:
+        if (heartbeat := _read_heartbeat(directory, name)) != first:
             return heartbeat or first  # Another job has taken the archive, and deleted the file.
     return None
 
@@ -150,10 +166,19 @@ def _find_writer(names: Collection[str]) -> int:
     return max(copy_ids).job_id if copy_ids else 0
 
 
-def _read_heartbeat(directory: ExternalDirectory, job_id: int) -> _Heartbeat | None:
+def _format_name(job_id: int) -> str:
+    return f"{HEARTBEAT_PREFIX}{job_id}"
+
+
+def _encode_heartbeat(interval_seconds: float, generation: int = 0, launch_id: int = 0) -> bytes:
+    timeout_milliseconds = round(1000 * EXPIRY_INTERVALS * interval_seconds)
+    return _LAYOUT.pack(*_Heartbeat(generation, timeout_milliseconds, time.time_ns(), launch_id))
+
+
+def _read_heartbeat(directory: ExternalDirectory, name: str) -> _Heartbeat | None:
     buffer = bytearray(_LAYOUT.size)
     try:
-        directory.read_into(f"{HEARTBEAT_PREFIX}{job_id}", memoryview(buffer))
+        directory.read_into(name, memoryview(buffer))
     except FileNotFoundError:
         return None
     return _Heartbeat(*_LAYOUT.unpack(buffer))

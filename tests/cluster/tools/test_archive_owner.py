@@ -110,6 +110,36 @@ def test_import_into_the_archive_of_a_running_job_is_refused(cluster, machines, 
     assert read_archive_record(str(archive)).job_id == read_job_id(cluster.run_dir)
 
 
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_import_into_the_archive_of_a_resume_in_its_setup_is_refused(cluster, tmp_path, is_refused):
+    archive = tmp_path / "archive"
+    options = {"workers": 1, "storage_nodes": 3, "archive": archive}
+    cluster.run(TARGET, 30, tmp_path, **options, stop_at_step=10, exit_code=75)
+    expected_tree = read_tree(archive)
+    (tmp_path / "pause-10").touch()
+    cluster.start(TARGET, 30, tmp_path, **options)
+    wait_until(lambda: list(archive.glob("heartbeat.*.setup")), cluster.read_log)
+    with pytest.raises(UsageError, match="still runs"):
+        check_import_destination(str(archive))
+    if is_refused:
+        (tmp_path / "error-10").touch()
+    (tmp_path / "pause-10").unlink()
+    cluster.wait(int(is_refused))
+    assert not list(archive.glob("*.setup*"))
+    assert (read_tree(archive) == expected_tree) == is_refused
+
+
+def test_machines_show_their_setup_in_the_archive(machines, tmp_path):
+    options = ("--archive", archive := tmp_path / "archive", "--failure-timeout", 2)
+    machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
+    machines.wait(75)
+    machines.start(range(3), *options, "--agents", 0, workers=1)
+    wait_until(lambda: list(archive.glob("heartbeat.*.setup")), machines.read_logs)
+    machines.terminate()
+    machines.wait(75)
+    assert not list(archive.glob("*.setup*"))
+
+
 def test_only_a_rollback_of_the_original_machines_marks_the_archive(machines, tmp_path):
     archive = tmp_path / "archive"
     options = ("--create", "--checkpoint-steps", 4, "--keep-checkpoints", 100, "--archive", archive)
