@@ -12,7 +12,7 @@ There are two points of acceptance, because the nodes can compare a command with
 | Refused by | What stays as it was |
 |---|---|
 | The command, before it starts a node | Every byte. The checks precede the lease, and a new directory is removed again. |
-| The nodes, before the launch has completed a step | Every byte of each archive. Every file of the run directory, apart from the logs, the lease and the two files of a vote. In those, the job's state, checkpoints, output, options and view of its archive. |
+| The nodes, before the launch has completed a step | Every byte of each archive, once the launchers have deleted [their heartbeat](bugs/import_takes_running_archive.md#a-resume-in-its-set-up). Every file of the run directory, apart from the logs, the lease and the two files of a vote. In those, the job's state, checkpoints, output, options and view of its archive. |
 | The same, in a local run that has converted the directory or added nodes | The votes too. The launcher puts the files back. |
 
 The second kind still writes [the ballot](#why-the-ballot-is-written), the process ids and the launch's log: its events, its timeline and `Outcome.refusal`.

@@ -29,5 +29,5 @@ A successor that starts within 20 s of the loss also waits for the rest of that 
 
 ## Left
 
-A job that writes no heartbeat looks lost: one of 0.5.0, one without a leader or a route to the store, and a resume that is not accepted yet, which may not write to the archive.
+A job that writes no heartbeat looks lost: one of 0.5.0, and one without a leader or a route to the store. A resume that is not accepted yet writes [another file](bugs/import_takes_running_archive.md#a-resume-in-its-set-up).
 A copy of the run directories is [refused while the original runs](bugs/copy_takes_running_archive.md). So is one whose machines still have the original. Any other looks like a job that has moved.

@@ -31,6 +31,17 @@ Without hard links, an overwrite of a whole state writes each file twice and rea
 
 ## Limit
 
-An object store cannot fence a request in flight. If an export is paused for over 15 s inside a write and another replaces it meanwhile, that write
+A claim cannot fence a request in flight. If an export is paused for over 15 s inside a write and another replaces it meanwhile, that write
 may still arrive. The first command then fails, and the second's manifest has another checksum for the file. In a directory, the successor deletes the incomplete file instead.
 The few files of `--weights` are still replaced one after the other.
+
+[An experiment](experiments/conditional_export_writes.py) sent late requests with S3's `If-Match` to SeaweedFS through s3fs:
+
+| Late request | Fenced |
+|---|---|
+| A small file, a streamed file, or a deletion | Yes |
+| A large file through `pipe_file`, as a rank's state is written | No: s3fs does not pass the condition on |
+| Any, if the successor has written the earlier bytes again | No: the ETag is the same |
+
+So conditions would narrow the limit on S3, but not close it, and they were not shipped. By reading, each retry after a lost reply would also fail its own condition and
+need a read-back, and a store that rejects the header would need a fallback. File names of its own for each export would close it, but the names are documented.

@@ -7,7 +7,13 @@
   and its copy is refused if that file is renewed. The version vector alone was rejected by reading: an original without a commit since the copy looks like an ancestor.
 - **Tests.** `test_copy_of_a_running_job_does_not_take_its_archive` and the two after it in `tests/cluster/tools/test_archive_owner.py`.
 - **Cost.** A resume within 20 s of a crash delays its first archive copy for the rest of that time. The file grows from 24 to 32 bytes, and `OpenCopy` has one more field.
-- **Left.** Expiry compares clocks here, or every resume after a crash would wait 20 s. So a skew of 15 s can hide the original. A copy of a stopped job equals a job that has moved.
+
+## Skewed clocks
+
+- **Cause.** The heartbeat's age decided its expiry, so a skew of 15 s hid the original.
+- **Fix.** The copy and the leader each watch the file for its timeout, and compare no clocks.
+- **Tests.** `test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock` and `test_resume_replaces_the_heartbeat_of_a_crashed_launch`.
+- **Cost.** Every resume after a crash now delays its first archive copy by up to 20 s, while its steps go on. If it ends sooner, its exit waits.
 
 ## A copy of a stopped job
 
@@ -17,4 +23,4 @@
 - **Tests.** `test_copy_takes_the_archive_only_once_its_stopped_original_is_gone` and `test_only_a_minority_of_copied_machines_continues_the_archive`.
 - **Cost.** To move a job by a copy, the operator must rename or delete the originals. `NodeInfo` has one more field.
 - **Left, with no possible fix.** A copy on machines that do not see the original has the same files and archive as a job whose original was deleted, and that job must continue its archive.
-  `test_copy_on_another_machine_does_not_take_the_archive` is the expected failure.
+  `test_copy_on_another_machine_does_not_take_the_archive_of_a_stopped_job` is the expected failure.

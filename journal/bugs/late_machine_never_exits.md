@@ -8,4 +8,6 @@ Status: open
 In the other, all crashed at S, and their commands have not started yet. Its directory, its command and the refused connections are the same. A
 timeout would therefore end the first machine of a resume whose other machines are late, and that resume would then lack it.
 
+A limit of hours has the same fault after a long outage, and `finished` in the archive does not rule out an extension whose other machines are late. Both were judged by reading.
+
 If a coordinator is still up, the machine gets the outcome from the leader. A paused machine exits, because it knows that no launch has ended it.

@@ -1,4 +1,4 @@
-Status: closed
+Status: closed, except for a shell script that compares the value as text
 
 # Work under `LOCAL_RANK == 0` ran on only one machine
 
@@ -25,3 +25,7 @@ Without the option, the variable's value is `needs --accept-global-local-rank`. 
 that compares it as text with 0 now takes that branch on no machine instead of one.
 
 **Test.** `test_another_program_cannot_read_a_forbidden_local_rank`.
+
+**Tried for the shell script.** [An experiment](../experiments/shell_local_rank.py) searches each program's arguments and scripts for the variable before it starts. It refused 1 of 4 wrong
+scripts, and missed a sourced file, a nested script and `printenv`. It also refused both correct ones, and its audit hook makes `id()` take 269 ns instead of 38. No value helps either: a comparison of
+texts never fails, and 0 on each machine would give ranks the same seed. `test_shell_guard_runs_on_the_only_rank_of_a_machine_or_fails` is the expected failure.

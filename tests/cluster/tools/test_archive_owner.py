@@ -1,5 +1,6 @@
 """Neither a job from an archive nor a copy of a job changes the archive of the original."""
 
+import itertools
 import shutil
 import threading
 from contextlib import contextmanager
@@ -75,6 +76,13 @@ def test_copy_takes_the_archive_of_a_job_that_has_ended(tmp_path, outcome):
     start_copy(directory, 8, 2, create_origin_state(record))()
     write_heartbeat(directory, record, 0.01)
     assert list_steps(directory) == [1, 2] and not list(tmp_path.glob("heartbeat*"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="import_takes_running_archive")
+def test_copy_does_not_take_the_archive_of_a_job_without_a_heartbeat(tmp_path):
+    directory, record = create_archive(tmp_path, first_generation=1)
+    with pytest.raises(UsageError):
+        start_copy(directory, 8, 2, create_origin_state(record))
 
 
 def test_import_does_not_wait_for_an_old_heartbeat(tmp_path, monkeypatch):
@@ -199,13 +207,30 @@ def test_only_a_minority_of_copied_machines_continues_the_archive(machines, tmp_
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="copy_takes_running_archive")
-@pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "skewed clock"])
-def test_copy_on_another_machine_does_not_take_the_archive(tmp_path, monkeypatch, is_running):
-    outcome = None if is_running else Outcome("stopped")
-    directory, record = create_archive(tmp_path, first_generation=1, outcome=outcome)
-    monkeypatch.setattr("time.time_ns", lambda: 0)
-    with renew_heartbeat(directory, record), pytest.raises(UsageError):
+def test_copy_on_another_machine_does_not_take_the_archive_of_a_stopped_job(tmp_path):
+    directory, record = create_archive(tmp_path, first_generation=1, outcome=Outcome("stopped"))
+    with pytest.raises(UsageError):
         start_copy(directory, record.job_id, 2)
+
+
+def test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock(tmp_path, monkeypatch):
+    directory, record = create_archive(tmp_path, first_generation=1)
+    monkeypatch.setattr("time.time_ns", itertools.count().__next__)
+    with renew_heartbeat(directory, record), pytest.raises(UsageError, match="still runs"):
+        start_copy(directory, record.job_id, 2)
+
+
+def test_resume_replaces_the_heartbeat_of_a_crashed_launch(tmp_path):
+    directory, record = create_archive(tmp_path, first_generation=1)
+    write_heartbeat(directory, record, 0.05)
+    previous, writer = (tmp_path / "heartbeat.7").read_bytes(), HeartbeatWriter(5.0)
+    record = record.replace_index(archive=replace(record.archive, url=directory.url))
+
+    def is_replaced():
+        writer.start_renewal(0.0, record.replace_launch(first_generation=2))
+        return (tmp_path / "heartbeat.7").read_bytes() != previous
+
+    wait_until(is_replaced, lambda: "the previous launch's heartbeat remains")
 
 
 def test_copy_of_a_running_job_does_not_take_its_archive(tmp_path):
