@@ -56,7 +56,7 @@ class SetupHeartbeat:
         url, interval = self._plan.job.archive_destination or "", self._plan.job.failure_timeout
         suffix, job_id = f".{self._plan.launch_id}{PARTIAL_SUFFIX}", 0
         while not (self._has_ended.wait(interval) or self._is_accepted):
-            status = self._status
+            status, self._status = self._status, None  # A launcher that is exiting shows none.
             if not (status and status.has_quorum and status.archive and status.archive.url == url):
                 continue
             if not (job_id or self._is_writer()):

@@ -94,7 +94,8 @@ def check_writer_has_ended(
         if first is None or (name == leader_name and _has_outcome(directory, job_id, first)):
             continue
         age_seconds = first.get_age_seconds() * may_compare_clocks
-        if _wait_for_renewal(directory, name, first, age_seconds, handle_poll):
+        renewed = _wait_for_renewal(directory, name, first, age_seconds, handle_poll)
+        if renewed and (name == leader_name or renewed != first):  # A set-up deletes its file.
             raise UsageError(
                 f"{directory.url} is the archive of a job that still runs; "
                 "end that job first, or pass another --archive"

@@ -11,7 +11,11 @@ from msgspec.structs import replace
 from stepmark.coordinator.archive.heartbeat_writer import MAX_PENDING_WRITES, HeartbeatWriter
 from stepmark.errors import UsageError
 from stepmark.parts.archive import Archive, read_archive_record
-from stepmark.parts.archive_heartbeat import check_import_destination, write_heartbeat
+from stepmark.parts.archive_heartbeat import (
+    check_import_destination,
+    write_heartbeat,
+    write_setup_heartbeat,
+)
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.protocol.archive import create_origin_state
 from stepmark.quorum.envelope import encode_envelope
@@ -141,11 +145,22 @@ def test_machines_show_their_setup_in_the_archive(machines, tmp_path):
     options = ("--archive", archive := tmp_path / "archive", "--failure-timeout", 2)
     machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
     machines.wait(75)
-    machines.start(range(3), *options, "--agents", 0, workers=1)
+    machines.hold_at("step-10")
+    machines.start(range(3), *options, workers=1)
     wait_until(lambda: list(archive.glob("heartbeat.*.setup")), machines.read_logs)
-    machines.terminate()
-    machines.wait(75)
+    machines.hold_at()
+    machines.wait(0)
     assert not list(archive.glob("*.setup*"))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["killed", "refused"])
+def test_copy_takes_the_archive_after_a_setup_has_ended(tmp_path, monkeypatch, is_deleted):
+    directory, record = create_archive(tmp_path, outcome=Outcome("stopped"))
+    write_setup_heartbeat(directory, record.job_id, 0.05)
+    if is_deleted:
+        monkeypatch.setattr("time.sleep", lambda _: directory.delete("heartbeat.7.setup"))
+    start_copy(directory, 8, 2, create_origin_state(record))()
+    assert list_steps(directory) == [1, 2] and not list(tmp_path.glob("heartbeat*"))
 
 
 def test_only_a_rollback_of_the_original_machines_marks_the_archive(machines, tmp_path):
