@@ -16,7 +16,7 @@ It found [a late record](bugs/late_record_breaks_next_archive.md), [a late renew
 [exports of a discarded step](bugs/export_uses_discarded_step.md), [a storage node that did not restart](bugs/slow_lease_blocks_storage_restart.md),
 [an unnamed name server](bugs/dead_name_server_is_not_named.md), [a wrong state in a scrape](bugs/slow_leader_is_scraped_as_starting.md),
 [tracebacks for options](bugs/option_bytes_print_traceback.md), and commands that ignored `--timeout` while a leader was paused.
-[A round trip of 15 s](bugs/long_round_trip_blocks_commits.md) stays open.
+[A round trip of 15 s](bugs/long_round_trip_blocks_commits.md) was fixed later.
 
 ## Leads
 

@@ -5,9 +5,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from stepmark.protocol.agent import Seal
+from stepmark.coordinator.connections import SendToRelay
+from stepmark.protocol.agent import AgentDirective, Seal
 from stepmark.protocol.control import Command
-from stepmark.protocol.relay import MachineReport
+from stepmark.protocol.relay import Delivery, MachineReport, RelayDirective
 from stepmark.relay import machine as relay_machine
 from stepmark.relay.messages import LauncherPoll
 from tests.simulation.cluster import FAILURE_TIMEOUT
@@ -257,3 +258,34 @@ def test_launchers_get_the_leaders_status_through_a_recovery_and_none_from_a_sil
         node.pause()
     cluster.run_for(1.1 * FAILURE_TIMEOUT)
     assert poll_launcher_status(cluster, agent.host) is None
+
+
+def test_leader_repeats_few_messages_within_a_long_round_trip(monkeypatch):
+    round_trip_seconds = 15.0
+    cluster = start_cluster(colocated=True, step_count=1000, options={"failure_timeout": 30.0})
+    leader, agent = cluster.find_leader(), find_agent(cluster, 1)
+    leader.connections.measure_round_trip(lambda _: round_trip_seconds)
+    counts, handle_tick = Counter(), leader.connections.handle_tick
+
+    def drop_directives(now):
+        """The agent acknowledges none, so each repeated one is counted by its sequence."""
+        actions = handle_tick(now)
+        for action in (each for each in actions if isinstance(each, SendToRelay)):
+            for message in list(action.messages):
+                if isinstance(message, RelayDirective):
+                    counts[action.key, "status"] += 1
+                elif is_agent_directive(message):
+                    counts[action.key, message.message.sequence] += 1
+                    action.messages.remove(message)
+        return actions
+
+    def is_agent_directive(message: Delivery) -> bool:
+        is_directive = isinstance(message.message, AgentDirective)
+        return is_directive and message.process_id == agent.info.process_id
+
+    monkeypatch.setattr(leader.connections, "handle_tick", drop_directives)
+    for host in cluster.hosts:
+        poll_launcher_status(cluster, host)
+    cluster.run_for(round_trip_seconds)
+    assert any(kind != "status" for _, kind in counts)
+    assert max(counts.values()) <= 4

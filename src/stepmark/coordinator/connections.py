@@ -6,8 +6,10 @@ little as a coordinator that has just started, and starts no election until they
 """
 
 import math
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
+from itertools import islice
+from statistics import median_high
 from typing import Generic, TypeVar, cast
 
 from stepmark.coordinator.events import LogEvent
@@ -27,6 +29,7 @@ from stepmark.quorum.proposer import ProposerPhase
 STATUSES_PER_SECOND = 200
 """For all launchers, as long as each gets four in a failure timeout."""
 EARLY_BROADCAST_FRACTION = 0.6
+ROUND_TRIP_SAMPLES = 9
 KeyT = TypeVar("KeyT", bound=Hashable)
 
 
@@ -163,6 +166,11 @@ class MachineConnections(Generic[KeyT]):
                     silent_keys[key] = None
         return list(silent_keys)
 
+    def measure_round_trip(self, read_seconds: Callable[[KeyT], float]) -> None:
+        """Call it every retry_seconds. read_seconds returns the round trip of a connection."""
+        samples = [read_seconds(key) for key in islice(self._connections, ROUND_TRIP_SAMPLES)]
+        self._machine.registry.set_round_trip_seconds(median_high(samples or [0.0]))
+
     def handle_acknowledgement(self, key: KeyT, acknowledgement_time: float) -> None:
         """The relay is stopped, perhaps with its whole machine, and has reported no exit."""
         if (leader := self._machine.leader) and leader.group:
@@ -241,7 +249,7 @@ class MachineConnections(Generic[KeyT]):
         interval = config.failure_timeout / 4
         has_launchers = is_leader and any(c.needs_status for c in connections.values())
         if has_launchers:
-            shortest = max(config.heartbeat_seconds, len(connections) / STATUSES_PER_SECOND)
+            shortest = max(machine.context.repeat_seconds, len(connections) / STATUSES_PER_SECOND)
             interval = min(interval, shortest)
         if 2 * receiver_count > len(connections):
             interval *= EARLY_BROADCAST_FRACTION

@@ -16,6 +16,8 @@ from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo
 
 MIN_CLOCK_STEP_SECONDS = 2.0
+REPEATS_PER_ROUND_TRIP = 2
+"""TCP may send only 4 packets in a round trip. More would delay the requests behind them."""
 CoordinatorAction = Send | LogEvent
 
 
@@ -46,6 +48,12 @@ class CoordinatorContext:
     @property
     def config(self) -> JobConfig:
         return self.launch.config
+
+    @property
+    def repeat_seconds(self) -> float:
+        """The shortest interval of a periodic message to a machine."""
+        seconds = self.registry.round_trip_seconds / REPEATS_PER_ROUND_TRIP
+        return max(self.config.heartbeat_seconds, min(seconds, self.config.failure_timeout / 4))
 
     def send(self, process_id: int, message: object) -> None:
         self.actions.append(Send(process_id, message))

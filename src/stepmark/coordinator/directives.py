@@ -121,7 +121,7 @@ class Directives:
             self._directives = self._build_directives(inputs, agents)
         elif inputs != old:
             self._directives |= self._build_directives(inputs, sorted(agents.keys() & task_agents))
-        retry_seconds = 2 * context.config.heartbeat_seconds
+        retry_seconds = 2 * context.repeat_seconds
         stopped = set(context.registry.list_silent_processes(now - context.config.failure_timeout))
         due = [key for key, time in self._send_times.items() if now - time >= retry_seconds]
         for process_id in due:

@@ -256,6 +256,7 @@ class CoordinatorNode:
             addresses = (*self._machine.list_report_addresses(), *self._config.read_coordinators())
             self._links.update_addresses(addresses)
             self._links.publish(self._machine.create_report())
+            self._connections.measure_round_trip(Channel.read_round_trip_seconds)
             now = time.monotonic()
             for channel in self._connections.check_silent_agents(now):
                 acknowledgement_time = now - channel.read_acknowledgement_age()

@@ -78,6 +78,8 @@ class Registry:
         """Of this coordinator."""
         self.paused_seconds = 0.0
         """The total that extend_deadlines has discounted."""
+        self.round_trip_seconds = 0.0
+        """The median of a sample of the machines' connections."""
         self._removed: dict[str, tuple[float, Role, NodeInfo]] = {}
         """By name: the processes that have recently ended or timed out, with their last report."""
         self._removed_disks: dict[int, tuple[float, StorageReport]] = {}
@@ -106,6 +108,9 @@ class Registry:
 
     def set_start_time(self, now: float) -> None:
         self.start_time = now
+
+    def set_round_trip_seconds(self, seconds: float) -> None:
+        self.round_trip_seconds = seconds
 
     def add_report(self, now: float, report: Report) -> bool:
         """Return whether the report calls for a decision before the next tick."""

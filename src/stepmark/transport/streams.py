@@ -39,6 +39,8 @@ LOGGED_FAILURE_COUNT = 10
 CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
 _LAST_ACK_MILLISECONDS = struct.Struct("56xI")
 """tcpi_last_ack_recv in struct tcp_info."""
+_ROUND_TRIP_MICROSECONDS = struct.Struct("68xI")
+"""tcpi_rtt in struct tcp_info."""
 logger = logging.getLogger(__name__)
 
 
@@ -107,9 +109,18 @@ class Channel:
         """Return the seconds since the peer's kernel last sent a TCP acknowledgement."""
         if self.writer.transport.is_closing():
             return math.inf
+        return self._read_tcp_info(_LAST_ACK_MILLISECONDS) / 1000
+
+    def read_round_trip_seconds(self) -> float:
+        """Return the kernel's smoothed estimate, or 0 if the connection has ended."""
+        if self.writer.transport.is_closing():
+            return 0.0
+        return self._read_tcp_info(_ROUND_TRIP_MICROSECONDS) / 1e6
+
+    def _read_tcp_info(self, field: struct.Struct) -> int:
         connection = self.writer.get_extra_info("socket")
-        info = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _LAST_ACK_MILLISECONDS.size)
-        return float(_LAST_ACK_MILLISECONDS.unpack(info)[0]) / 1000
+        info = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, field.size)
+        return int(field.unpack(info)[0])
 
     def close(self) -> None:
         self.writer.transport.abort()

@@ -59,3 +59,16 @@ def test_encrypted_messages_are_decoded_from_chunks_of_any_size(chunk_size):
 
     asyncio.run(feed_chunks())
     assert received == messages
+
+
+def test_round_trip_is_read_from_the_kernel_until_the_connection_ends():
+    async def read_round_trips():
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            channel = Channel(*await asyncio.open_connection(*listener.getsockname()))
+            seconds = channel.read_round_trip_seconds()
+            channel.close()
+            return seconds, channel.read_round_trip_seconds()
+
+    open_seconds, closed_seconds = asyncio.run(read_round_trips())
+    assert 0 < open_seconds < 10
+    assert closed_seconds == 0
