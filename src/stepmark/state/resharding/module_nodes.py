@@ -23,6 +23,31 @@ def list_runtime_values(structure: Structure, index: int, field: str) -> dict[st
     return list_entries(structure, list_entries(structure, node.items[1])[field])
 
 
+def find_rebound_parameter(structure: Structure, index: int, objects: dict[str, Any]) -> str | None:
+    """Name a parameter of node `index` that steps have tied, untied or moved to another name.
+
+    Args:
+        objects: Those of the new process, by origin.
+    """
+    module = objects.get(structure.origins[index])
+    saved = list_runtime_values(structure, index, "parameters")
+    if not (saved and module is not None and hasattr(module, "named_parameters")):
+        return None
+    initial = dict(module.named_parameters(remove_duplicate=False))
+    initial_ids = set(map(id, initial.values()))
+    names_by_node: dict[Value, str] = {}
+    names_by_id: dict[int, str] = {}
+    for name, value in saved.items():
+        if type(value) is not tuple or name not in initial:
+            continue
+        source = objects.get(structure.origins.get(value[0], ""))
+        first_name = names_by_id.setdefault(id(initial[name]), name)
+        is_moved = id(source) in initial_ids and source is not initial[name]
+        if is_moved or names_by_node.setdefault(value, name) != first_name:
+            return name
+    return None
+
+
 def list_attributes(structure: Structure, index: int) -> dict[str, Value]:
     nodes: list[Any] = [
         structure.nodes[t.values[0]] for t in structure.attributes if t.owner == index

@@ -10,7 +10,12 @@ import numpy as np
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import CONTAINERS, CUSTOM_FACTORY, MAPPINGS
 from stepmark.state.memory.ranges import copy_elements, describe_array, get_address
-from stepmark.state.resharding.module_nodes import add_unlisted_buffers, list_entries, reset_buffers
+from stepmark.state.resharding.module_nodes import (
+    add_unlisted_buffers,
+    find_rebound_parameter,
+    list_entries,
+    reset_buffers,
+)
 from stepmark.state.resharding.old_values import find_entry
 from stepmark.state.resharding.parts import list_descendants
 from stepmark.state.snapshot.builder import Builder, match_targets
@@ -60,6 +65,12 @@ def remove_values(
                 _check_attributes(structure, table, key, process_local)
     for key, (container, position) in entries.items():
         if (index := get_node_index(container.items[position])) in structure.origins:
+            if name := find_rebound_parameter(structure, index, initial_objects):
+                raise MismatchError(
+                    f"the steps have tied, untied or moved the parameter {name!r} in state key "
+                    f"{key!r}, but reshard[{key!r}] gets only a state_dict. If the module is equal "
+                    "on all ranks, list it in replicated_keys instead, or keep the worker count"
+                )
             _remove_loaded_attributes(structure, index)
             add_unlisted_buffers(structure, index)
             nodes[index] = Composite("reference", [], [], key)

@@ -277,3 +277,58 @@ def test_parallel_model_must_be_declared_if_steps_have_added_a_submodule(wrapper
         resize_ranks(parts, 3, create_state)
     states = resize_ranks(parts, 3, create_state, replicated_keys=["model"])
     assert [unwrap_model(state)[-1].record_count for state in states] == [24] * 3
+
+
+def create_tied_state(*_):
+    model = nn.Sequential(*(nn.PReLU(init=index) for index in range(4)))
+    model[3].weight = model[2].weight
+    return {"model": model}
+
+
+def tie_weights(model):
+    model[1].weight = model[0].weight
+
+
+def untie_weights(model):
+    model[3].weight = nn.Parameter(torch.ones(1))
+
+
+def exchange_layers(model):
+    model[0], model[1] = model[1], model[0]
+
+
+@pytest.mark.parametrize("change_model", [tie_weights, untie_weights, exchange_layers])
+def test_module_in_reshard_is_refused_if_steps_have_rebound_its_parameters(change_model):
+    parts = save_ranks(2, create_tied_state, lambda state, *_: change_model(state["model"]))
+    with pytest.raises(MismatchError, match="tied, untied or moved the parameter"):
+        resize_ranks(parts, 1, create_tied_state, create_functions=copy_first)
+    resize_ranks(parts, 1, create_tied_state, replicated_keys=["model"])
+
+
+@pytest.mark.parametrize(
+    "is_optimizer_updated",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="reshard_loses_rebound_parameters"
+            ),
+        ),
+    ],
+)
+def test_module_in_reshard_may_have_a_new_parameter(is_optimizer_updated):
+    def create_state(*_):
+        state = create_tied_state()
+        return state | {"optimizer": torch.optim.SGD(state["model"].parameters())}
+
+    def replace_weight(state, *_):
+        state["model"][0].weight = nn.Parameter(torch.tensor([7.0]))
+        if is_optimizer_updated:
+            state["optimizer"].param_groups[0]["params"][0] = state["model"][0].weight
+
+    functions = dict.fromkeys(["model", "optimizer"], lambda old: old[0])
+    parts = save_ranks(2, create_state, replace_weight)
+    [state] = resize_ranks(parts, 1, create_state, create_functions=lambda *_: functions)
+    assert (weight := state["model"][0].weight).item() == 7
+    assert (state["optimizer"].param_groups[0]["params"][0] is weight) == is_optimizer_updated
