@@ -7,9 +7,9 @@ A model had listed the contradictions, weak promises and unlisted wrong results 
 
 | Item | Verdict |
 |---|---|
-| A recovery accepts another indirect library | Ran: wrong. [Fixed](bugs/recovery_accepts_other_dependency.md). |
+| A recovery accepts another indirect library | Ran: wrong. [Fixed](bugs/recovery_accepts_other_dependency.md). That fix widened [a false refusal](bugs/vendored_dependency_refuses_resume.md), which is fixed too. |
 | Compiled extensions, validation datasets, files that are only read, kernels of a late `import torch` | Ran: wrong. [Open](bugs/uncompared_inputs.md), and listed. |
-| Accelerate accumulates across epochs; `gather_for_metrics` keeps padding | Tests, for the first. [Open](bugs/accelerate_misses_epoch_end.md), and listed. |
+| Accelerate accumulates across epochs; `gather_for_metrics` keeps padding | Tests, for the first. Fixed for a new Trainer job. The rest is [open](bugs/accelerate_misses_epoch_end.md), and listed. |
 | Only the names of a dataset that the job writes are fixed | Ran: a recovery with other records is refused. The manual now says so. |
 | Exempt objects, files, sets by identity, a secret in `state_dict` | Tests. Listed already, except for `None` and a float that looks like a clock reading. |
 | Two loops share the batches; a renamed key; deleted rows of tables | Tests. Refused since 0.5.0. |
@@ -26,7 +26,7 @@ Two listed wrong results had lost their expected failures, although the page pro
 
 | Item | Verdict |
 |---|---|
-| A resume "at once" after `stop` waits 90 s, but a reader holds the nodes for 300 s | A fault, sent to the owner of the launcher. |
+| A resume "at once" after `stop` waits 90 s, but a reader holds the nodes for 300 s | A fault, which the launcher's owner has fixed. |
 | SIGKILL to a launcher and its agent leaves children | Tests. Fixed since 0.5.0. |
 | The majority is of a shrinking list, after 15 s or 20 s | Consistent: 5 s of silence, and then 15 s. Only a commit changes the list. |
 | `--accept-bare-majority` or two old disks can hide a commit | The failure model now names the option. |
@@ -50,5 +50,5 @@ Two listed wrong results had lost their expected failures, although the page pro
 
 ## The rest of the manual
 
-The tutorial, the README's job and about 20 commands on it gave the documented output and exit codes. A script compared each name in backticks, and the fields of the status,
+The tutorial, the examples of the Trainer, Lightning, FSDP2 and phases, the README's job and about 20 commands on it gave the documented output and exit codes. A script compared each name in backticks, and the fields of the status,
 with the source. The defaults were compared with `--help`, and the numbers with the constants that have changed since 0.5.0. The schedulers' pages, the benchmark and the simulator's counts were not run again.
