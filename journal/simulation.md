@@ -93,3 +93,41 @@ do not show that.
 
 Sockets are not included. At 4,096 workers the coordinator handles about 15,000 frames a second, so
 each 10 microseconds that asyncio spends on a frame adds 0.15 cores (projected).
+
+## Counts of earlier sweeps
+
+These were measured on releases up to 0.5.0.
+
+Seeds 0 to 9,999 pass. They contain 128,000 checkpoints, 34,000 generations, 9,800 wiped disks, 6,000
+rolled-back disks and 4,900 destroyed hosts. A seed takes 0.17 s of CPU time on a shared AMD EPYC machine.
+Seeds 41,000,000 to 41,002,499, which add read errors and hung and full disks, pass too. So do seeds 89,000,000 to 89,000,599,
+which finish about 500 interrupted checkpoints.
+
+The simulated operator may pass `--accept-bare-majority`. 606 of 10,000 seeds need that: in 436 every host has a storage node, in 129
+witnesses were lost too, and in 41 none was named.
+
+| `--plant` | Failing seeds of 1,000 |
+|---|---|
+| `prefetch_cursor` | 1,000 |
+| `missing_part` | 338 |
+| `no_fencing` | 155 |
+| `no_write_back` | 247 |
+| `early_acknowledgement` | 990 |
+| `voting_empty_disk` | 29 |
+| `no_unconfirmed_rule` | 18 |
+| `no_probe_round` | 0 |
+| `no_holder_confirmation` | 128 |
+| `unverified_base` | 32 |
+| `unread_fragments` | 22 |
+| `shared_base` | 694 |
+| `unchecked_output` | 0 |
+| `unsynced_witness` | 9 |
+| `any_witness` | 5 |
+| `unconfirmed_shutdown` | 0 |
+| `differing_common_block` | 972, from 7,000,000 |
+| `share_without_upload` | 1,000, from 7,000,000 |
+| `absent_as_wiped` | 0 |
+| `lasting_allowed_change` | 716, from 17,000,000 |
+| `lasting_request` | Only its scenario |
+| `unacknowledged_adoption` | Only its scenario |
+| `hidden_stopped_agent` | Only its scenario |
