@@ -10,10 +10,10 @@
 
 ## Skewed clocks
 
-- **Cause.** The heartbeat's age decided its expiry, so a skew of 15 s hid the original.
-- **Fix.** The copy and the leader each watch the file for its timeout, and compare no clocks.
-- **Tests.** `test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock` and `test_resume_replaces_the_heartbeat_of_a_crashed_launch`.
-- **Cost.** Every resume after a crash now delays its first archive copy by up to 20 s, while its steps go on. If it ends sooner, its exit waits.
+- **Cause.** The heartbeat's age decides its expiry, so a skew of 15 s hides the original.
+- **Tried.** The copy and the leader each watched the file for its timeout, and compared no clocks ([the patch](../experiments/clockless_heartbeat.patch)).
+  It was undone, because it [lost the last copy](last_copy_waits_after_crash.md) of ordinary resumes.
+- **Open.** `test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock` is the expected failure.
 
 ## A copy of a stopped job
 

@@ -47,20 +47,13 @@ class _Heartbeat(NamedTuple):
 
 
 def write_heartbeat(
-    directory: ExternalDirectory,
-    record: ControlRecord,
-    interval_seconds: float,
-    has_expired: Callable[[object, float], bool] = lambda _content, _timeout_seconds: False,
+    directory: ExternalDirectory, record: ControlRecord, interval_seconds: float
 ) -> None:
-    """Write only if record's job is the archive's newest writer, and no other launch of it runs.
-
-    has_expired returns whether another launch's file has had a content for its timeout.
-    """
+    """Write only if record's job is the archive's newest writer, and no other launch of it runs."""
     if _find_writer(directory.list_sizes()) != record.job_id:
         return
     generation, vector = record.launch.first_generation, record.archive.version_vector
-    other = _find_other_launch(directory, record.job_id, generation, record.archive)
-    if other and not has_expired(other, other.timeout_seconds):
+    if _find_other_launch(directory, record.job_id, generation, record.archive):
         return
     launch_id = max(vector, key=vector.__getitem__, default=0)
     content = _encode_heartbeat(interval_seconds, generation, launch_id)
@@ -112,7 +105,8 @@ def check_other_launch_has_ended(
     """Raise UsageError if a launch of job_id runs that did not begin in first_generation."""
     if (first := _find_other_launch(directory, job_id, first_generation, state)) is None:
         return
-    renewed = _wait_for_renewal(directory, _format_name(job_id), first, 0.0, handle_poll)
+    name, age_seconds = _format_name(job_id), first.get_age_seconds()
+    renewed = _wait_for_renewal(directory, name, first, age_seconds, handle_poll)
     if renewed and not renewed.is_of_launch(first_generation, state):
         raise UsageError(
             f"{directory.url} is the archive of another copy of this job's run directories, which "
@@ -142,11 +136,12 @@ def list_other_heartbeats(names: Collection[str], job_id: int) -> list[str]:
 def _find_other_launch(
     directory: ExternalDirectory, job_id: int, first_generation: int, state: ArchiveState
 ) -> _Heartbeat | None:
-    """Return its heartbeat unless it has an outcome. The age would depend on the clocks' skew."""
+    """Return an unexpired heartbeat. Its age counts, or each resume would wait for the timeout."""
     heartbeat = _read_heartbeat(directory, _format_name(job_id))
     if heartbeat is None or heartbeat.is_of_launch(first_generation, state):
         return None
-    return None if _has_outcome(directory, job_id, heartbeat) else heartbeat
+    is_expired = abs(heartbeat.get_age_seconds()) >= heartbeat.timeout_seconds
+    return None if is_expired or _has_outcome(directory, job_id, heartbeat) else heartbeat
 
 
 def _wait_for_renewal(

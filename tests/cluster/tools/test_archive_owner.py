@@ -228,6 +228,7 @@ def test_copy_on_another_machine_does_not_take_the_archive_of_a_stopped_job(tmp_
         start_copy(directory, record.job_id, 2)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="copy_takes_running_archive")
 def test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock(tmp_path, monkeypatch):
     directory, record = create_archive(tmp_path, first_generation=1)
     monkeypatch.setattr("time.time_ns", itertools.count().__next__)
@@ -235,17 +236,18 @@ def test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock(tmp_path, m
         start_copy(directory, record.job_id, 2)
 
 
-def test_resume_replaces_the_heartbeat_of_a_crashed_launch(tmp_path):
+def test_resume_does_not_wait_for_the_old_heartbeat_of_a_crashed_launch(tmp_path, monkeypatch):
+    """Its first copy may be its last one, which SIGKILL follows."""
     directory, record = create_archive(tmp_path, first_generation=1)
-    write_heartbeat(directory, record, 0.05)
-    previous, writer = (tmp_path / "heartbeat.7").read_bytes(), HeartbeatWriter(5.0)
-    record = record.replace_index(archive=replace(record.archive, url=directory.url))
-
-    def is_replaced():
-        writer.start_renewal(0.0, record.replace_launch(first_generation=2))
-        return (tmp_path / "heartbeat.7").read_bytes() != previous
-
-    wait_until(is_replaced, lambda: "the previous launch's heartbeat remains")
+    with monkeypatch.context() as patch:
+        patch.setattr("time.time_ns", lambda: 0)
+        write_heartbeat(directory, record, ANY_INTERVAL_SECONDS)
+    previous = (tmp_path / "heartbeat.7").read_bytes()
+    monkeypatch.setattr("time.sleep", lambda _: pytest.fail("the copy waits for a renewal"))
+    start_copy(directory, record.job_id, 2)()
+    assert list_steps(directory) == [1, 2]
+    write_heartbeat(directory, record.replace_launch(first_generation=2), ANY_INTERVAL_SECONDS)
+    assert (tmp_path / "heartbeat.7").read_bytes() != previous
 
 
 def test_copy_of_a_running_job_does_not_take_its_archive(tmp_path):

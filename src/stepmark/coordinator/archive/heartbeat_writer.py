@@ -2,7 +2,6 @@
 
 import math
 import threading
-import time
 from contextlib import nullcontext, suppress
 
 from stepmark.quorum.record import ControlRecord
@@ -17,8 +16,6 @@ class HeartbeatWriter:
         self._start_time = -math.inf
         self._write_slots = threading.Semaphore(MAX_PENDING_WRITES)
         self._file_lock = threading.Lock()
-        self._observation: tuple[object, float] = (None, 0.0)
-        """The last heartbeat of another launch, and when it was first read."""
 
     def is_due(self, now: float) -> bool:
         return now - self._start_time >= self._interval_seconds
@@ -36,10 +33,5 @@ class HeartbeatWriter:
         lock = nullcontext() if is_object_store(record.archive.url) else self._file_lock
         with lock, suppress(Exception):  # The copies report it. Backends share no base class.
             directory = open_external_directory(record.archive.url, max_retries=2)
-            write_heartbeat(directory, record, self._interval_seconds, self._has_expired)
+            write_heartbeat(directory, record, self._interval_seconds)
         self._write_slots.release()
-
-    def _has_expired(self, content: object, timeout_seconds: float) -> bool:
-        if self._observation[0] != content:
-            self._observation = content, time.monotonic()
-        return time.monotonic() - self._observation[1] >= timeout_seconds
