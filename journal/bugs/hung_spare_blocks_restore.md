@@ -6,7 +6,7 @@
 
 **Cause.** The assignment and the repairs ignored `disk_error`, and the download created its temporary file without a timeout.
 
-**Fix.** Such a machine keeps its rank, but is the last to get another one or a repair. The download creates the file in the thread of the snapshot files, which has a timeout, and otherwise decodes in memory.
+**Fix.** Such a machine keeps its rank [unless a spare is left](hung_index_cache_blocks_recovery.md), but is the last to get another one or a repair. The download creates the file in the thread of the snapshot files, which has a timeout, and otherwise decodes in memory.
 
 **Cost.** That download then needs memory for its parity, as with a full disk. A disk that begins to hang after the file exists still blocks it.
 

@@ -83,6 +83,18 @@ def test_broken_spare_gets_a_slow_rank_once_although_its_failure_expires(fault, 
     assert [event["machines"] for event in cluster.list_events("failure")] == [[host.name]]
 
 
+def test_slow_rank_does_not_move_to_a_spare_with_a_hung_disk():
+    cluster = start_job(storage_nodes=6, spares=2, colocated=True, step_count=200)
+    for host in list_spare_hosts(cluster):
+        host.disk.is_hung = True
+    cluster.run_until(
+        lambda: sum(bool(n.disk_error) for n in cluster.find_leader().get_status(True).nodes) == 2
+    )
+    slow_down_rank(cluster, 2, 2.0)
+    cluster.run_for(30)
+    assert get_profile(cluster).slowest_machines and list_moved_ranks(cluster) == []
+
+
 def test_heavy_rank_moves_once_also_with_a_new_leader():
     cluster = start_job(rank_weights={1: 1.6}, spares=4)
     cluster.run_until_step(60)

@@ -75,7 +75,7 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
     planning, scoring = np.array_split(trace, 2)
     machines = list(range(trace.shape[1] - spare_count))
     agents = {machine: create_report(machine) for machine in range(trace.shape[1])}
-    registry = SimpleNamespace(agents=agents, coordinators={})
+    registry = SimpleNamespace(storage={}, witnesses={}, agents=agents, coordinators={})
     context = CoordinatorContext(SimpleNamespace(machine="leader"), JobConfig(), registry)
     record = SimpleNamespace(
         job_id=0,

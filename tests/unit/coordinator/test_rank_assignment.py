@@ -1,9 +1,10 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from stepmark.agent.machine import AgentMachine
-from stepmark.coordinator.scheduling.assignment import assign_ranks
+from stepmark.coordinator.scheduling.assignment import MachineHealth, assign_ranks
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import Progress
@@ -110,3 +111,21 @@ def test_worker_restarts_in_place_only_if_that_is_faster_than_a_download():
     assert choose_agent(5.0) == [1]
     assert choose_agent(0.5, part_digests=()) == [1]
     assert choose_agent(0.5, evicted={0}) == [1]
+
+
+@pytest.mark.parametrize(
+    ("last_ranks", "evicted", "faulty_disks", "expected"),
+    [
+        ([0, 1, None], (), ("m0",), [2, 1]),
+        ([0, None], (), ("m0",), [0, 1]),
+        ([0, 1, None], (1,), ("m0",), [0, 2]),
+        ([0, 1, None], (), ("m0", "m2"), [0, 1]),
+    ],
+)
+def test_rank_leaves_a_faulty_disk_only_for_an_unneeded_healthy_spare(
+    last_ranks, evicted, faulty_disks, expected
+):
+    reports = [create_report(key, last_rank=rank) for key, rank in enumerate(last_ranks)]
+    reports = [replace(r, info=replace(r.info, machine=f"m{r.info.process_id}")) for r in reports]
+    health = MachineHealth(faulty_disks=faulty_disks)
+    assert assign_ranks(2, reports, None, evicted, (), health=health) == expected

@@ -181,3 +181,22 @@ def test_dataset_opens_while_the_writes_to_its_cache_hang(tmp_path, monkeypatch)
         is_thawed.set()
     cache_writes.write_cache((is_written := threading.Event()).set)
     assert is_written.wait(60) and list((tmp_path / "cache").glob("*.index"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hung_index_cache_blocks_recovery")
+def test_dataset_opens_while_the_reads_of_its_cache_hang(tmp_path, monkeypatch):
+    is_thawed, timed_out_paths, read_bytes = threading.Event(), [], Path.read_bytes
+
+    def read_after_thaw(path):
+        if path.suffix == ".index" and not is_thawed.wait(1):
+            timed_out_paths.append(path)
+        return read_bytes(path)
+
+    (tmp_path / "a.jsonl").write_text("1\n")
+    monkeypatch.setattr(cache_writes, "WRITE_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(Path, "read_bytes", read_after_thaw)
+    try:
+        read_values(JsonlDataset(tmp_path / "a.jsonl"), tmp_path / "cache")
+        assert not timed_out_paths
+    finally:
+        is_thawed.set()

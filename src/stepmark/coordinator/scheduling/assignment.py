@@ -49,7 +49,7 @@ class MachineHealth:
     """Of the failures with the cause that displaces these ranks."""
     can_swap_ranks: bool = False
     faulty_disks: Collection[str] = ()
-    """These machines keep their ranks, but are the last to get another one."""
+    """These machines keep a rank only if no spare is left, and are the last to get another one."""
 
 
 def assign_ranks(
@@ -141,6 +141,9 @@ def assign_ranks(
         spares += unclaimed[len(unassigned_ranks) :]
     order = [chosen[rank] for rank in range(world_size)] + spares
     machines = {report.info.process_id: report.info.machine for report in agents}
+    if health.faulty_disks:
+        extra_agents = (r.info.process_id for r in agents if is_extra_agent(r.info.name))
+        _vacate_faulty_disks(order, world_size, machines, health, {*evicted, *extra_agents})
     if broken_links:
         order = _reorder_for_links(order, world_size, machines, broken_links, evicted)
     _displace_ranks(order, world_size, machines, health)
@@ -175,6 +178,25 @@ def _restarts_before_download(report: AgentReport, checkpoint: Checkpoint | None
     part = checkpoint.parts[report.last_rank or 0]
     download_seconds = part.size / DOWNLOAD_BYTES_PER_SECOND
     return part.digest in report.part_digests and report.load_seconds < download_seconds
+
+
+def _vacate_faulty_disks(
+    order: list[int],
+    world_size: int,
+    machines: Mapping[int, str],
+    health: MachineHealth,
+    excluded: Collection[int],
+) -> None:
+    """Swap their ranks with the remaining spares, as a new worker may block on the index cache."""
+    avoided = {*health.faulty_disks, *health.quarantined}
+    ranks = [rank for rank in range(world_size) if machines[order[rank]] in health.faulty_disks]
+    targets = (
+        index
+        for index in range(world_size, len(order))
+        if order[index] not in excluded and machines[order[index]] not in avoided
+    )
+    for rank, target in zip(ranks, targets, strict=False):
+        order[rank], order[target] = order[target], order[rank]
 
 
 def _reorder_for_links(

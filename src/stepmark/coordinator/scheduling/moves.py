@@ -16,7 +16,11 @@ from stepmark.coordinator.recovery.attribution import Attribution, count_failure
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import DOWNLOAD_BYTES_PER_SECOND
 from stepmark.coordinator.scheduling.requirements import find_refusal
-from stepmark.coordinator.scheduling.spares import LARGE_JOB_RANKS, list_busy_machines
+from stepmark.coordinator.scheduling.spares import (
+    LARGE_JOB_RANKS,
+    list_busy_machines,
+    list_faulty_machines,
+)
 from stepmark.coordinator.scheduling.speeds import (
     add_moves,
     discount_seconds,
@@ -91,13 +95,13 @@ class Moves:
         if self.speeds.moves:
             speeds = self._mark_failed_targets(record, group.step)
             self.speeds = evaluate_moves(speeds, measured, group.step)
-        busy_machines = list_busy_machines(self._context, record)
+        avoided = {*list_busy_machines(self._context, record), *list_faulty_machines(self._context)}
         spares = self._list_spares(now, record, group, draining)
         failure_counts = self._create_attribution(record).count_launcher_failures()
         targets = [
             (report.info, self._context.steal_times.estimate_slowness(report))
             for report in spares
-            if report.info.machine not in busy_machines and failure_counts[report.info.machine] < 2
+            if report.info.machine not in avoided and failure_counts[report.info.machine] < 2
         ]
         batch, gain = plan_moves(self.speeds, measured, targets, group.step, measured.peak_work)
         self._lost_seconds = self._lost_seconds + gain * sample_seconds if batch else 0.0
