@@ -106,6 +106,7 @@ class ExportWriter:
 
     def discard_files(self) -> None:
         directory = open_external_directory(self.directory.url, max_retries=0)
+        directory.list_sizes()  # In an outage it raises at once, whereas check_held would retry.
         for name in self._unpublished_names - self._initial_names:
             self._claim.check_held()
             directory.delete(name)

@@ -146,6 +146,24 @@ def test_retry_cannot_change_a_file_of_its_successor(tmp_path, monkeypatch, meth
     assert directory.list_sizes() == {"file": len(b"new")}
 
 
+def test_failed_export_does_not_retry_its_cleanup_in_an_outage(tmp_path, monkeypatch):
+    listed_paths = []
+
+    def fail_listing(_, path, *__):
+        listed_paths.append(path)
+        raise ConnectionError
+
+    monkeypatch.setattr(claim.DestinationClaim, "_renew_periodically", lambda self: None)
+    monkeypatch.setattr(claim, "EXPIRY_SECONDS", 0.0)
+    monkeypatch.setattr("stepmark.retries.RETRY_DELAYS_SECONDS", (0.0,) * 3)
+    directory = open_destination(f"memory://{tmp_path}", False)
+    with pytest.raises(ConnectionError), start_export(directory, False) as writer:
+        writer.write_file("file", b"new")
+        monkeypatch.setattr(MemoryFileSystem, "ls", fail_listing)
+        raise ConnectionError
+    assert len(listed_paths) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/destination-claims.md")
 def test_request_in_flight_cannot_replace_a_file_of_its_successor(tmp_path, monkeypatch):
     monkeypatch.setattr(claim.DestinationClaim, "_renew_periodically", lambda self: None)
