@@ -181,6 +181,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [manual-audit.md](manual-audit.md) | The contradictions and weak promises of the manual of 0.5.0, and the verdict on each |
 | [network-test.md](network-test.md) | Notices, slow leaders, name servers, full disks and descriptor limits |
 | [operator-tools-test.md](operator-tools-test.md) | Archives, imports, exports and upgrades under faults |
+| [upgrade-test.md](upgrade-test.md) | Resumes of interrupted jobs of 0.5.0; signals and outages in the operator's tools |
 | [coordinator-changes-test.md](coordinator-changes-test.md) | Notices, losses, formats and memory limits after the last fixes of the coordinator |
 | [remaining-changes-test.md](remaining-changes-test.md) | Milestones, requests, clock steps and late imports on real processes |
 | [state-changes-test.md](state-changes-test.md) | A test of the changes to the state and the worker, and the cost of trial restores |
