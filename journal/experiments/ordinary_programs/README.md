@@ -18,7 +18,8 @@ other results, the committed metrics and the output bit for bit. Where the manua
 
 ## Results
 
-Each row is the program's latest run.
+All programs ran again at 0a33a19a. They were exact, except for `merge_adapters`, which is exact with [a fix](../../bugs/garbage_holds_hook_handle.md).
+`train_language_model` no longer needs a remedy. The rows are from the runs before that.
 
 | Program | Workers | Without faults | With faults | Framework alone | Commit |
 |---|---|---|---|---|---|

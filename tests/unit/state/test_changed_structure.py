@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import gc
 
 import pytest
 
@@ -241,6 +242,21 @@ def test_hook_that_the_first_step_adds_again_is_applied_once(has_handle):
         return outputs, len(model._forward_hooks)
 
     check_job(run_job)
+
+
+def test_hook_is_restored_if_only_garbage_holds_its_handle(request):
+    def run_job(worker):
+        model = nn.Linear(2, 2)
+        for step in worker.steps({"model": model}):
+            if step == 0:
+                cycle = [model.register_forward_hook(double_output)]
+                cycle.append(cycle)
+                del cycle
+        return len(model._forward_hooks)
+
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    assert LocalWorker(3, [1]).run_job(run_job) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="second_equal_hook_replaces_restored")

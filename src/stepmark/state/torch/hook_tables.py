@@ -4,6 +4,7 @@ A hook must equal an initial one of that module, or be a named function of the j
 object of the state. A resume cannot restore other hooks, so its first step must add them again.
 """
 
+import gc
 import operator
 import sys
 import weakref
@@ -75,7 +76,7 @@ class HookTables:
 
         A handle that is not in `saved_objects` cannot remove a restored hook, so it prevents that.
         """
-        layouts, handle_counts = {}, None
+        layouts, handle_counts, is_collected = {}, None, False
         for path in filter(owners.__contains__, self._initial | _select_hooked_modules(owners)):
             module = owners[path]
             initial, tables = self._initial.get(path, _NO_TABLES), _read_tables(module)
@@ -85,7 +86,10 @@ class HookTables:
             layout = {n: self._describe_table(module, n, tables[n], initial[n]) for n in names}
             if handle_counts is not None and layout and None not in layout.values():
                 live_tables = [vars(module)[name] for name in names]
-                if all(_count_live_handles(t) <= handle_counts[id(t)] for t in live_tables):
+                if not (is_collected or _are_handles_saved(live_tables, handle_counts)):
+                    gc.collect()  # Garbage, such as an earlier snapshot's graph, may hold one.
+                    is_collected = True
+                if _are_handles_saved(live_tables, handle_counts):
                     layouts[path] = {name: entries or [] for name, entries in layout.items()}
         self._added_hooks = {
             _name_hook(path, name, entry): (table, _unwrap_hook(table[entry.hook_id]))
@@ -280,6 +284,10 @@ def _count_handles(objects: Iterable[Any]) -> Counter[int]:
     handle_class = _get_handle_class()
     handles = {id(value): value for value in objects if type(value) is handle_class}
     return Counter(id(handle.hooks_dict_ref()) for handle in handles.values())
+
+
+def _are_handles_saved(tables: list[Any], saved_counts: Counter[int]) -> bool:
+    return all(_count_live_handles(table) <= saved_counts[id(table)] for table in tables)
 
 
 def _count_live_handles(table: Any) -> int:
