@@ -34,6 +34,7 @@ def test_disks_are_rebuilt_while_a_finished_job_is_served():
     assert cluster.checker.newest.outcome.state == "finished"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served_job_keeps_lost_vote")
 def test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain():
     cluster = start_cluster(storage_nodes=6, workers=6, colocated=True, step_count=10)
     cluster.run_to_end()
@@ -58,35 +59,21 @@ def exit_command(cluster, host):
         cluster.crash_node(process)
 
 
-def test_lost_leader_of_a_served_job_loses_its_vote_until_it_returns():
-    cluster = serve_finished_job(6)
-    host = cluster.find_leader().host
-    cluster.cut_power(host)
-    cluster.run_for(LONG_WAIT_SECONDS)
-    assert host.name not in list_voter_names(cluster)
-    assert cluster.find_leader().get_status().redundancy == 2
-    cluster.start(host)
-    cluster.run_until(lambda: host.name in list_voter_names(cluster))
-
-
+@pytest.mark.parametrize("is_powered_off", [False, True])
 @pytest.mark.parametrize("includes_leader", [False, True])
-def test_serving_commands_that_exit_without_a_notice_keep_their_votes(includes_leader):
+def test_serving_machines_that_end_without_a_notice_keep_their_votes(
+    includes_leader, is_powered_off
+):
     cluster = serve_finished_job(7)
     hosts = [cluster.find_leader().host] if includes_leader else []
     hosts += [host for host in cluster.hosts if host not in cluster.list_hosts("coordinator")]
     for host in hosts[:3]:
-        exit_command(cluster, host)
+        if is_powered_off:
+            cluster.cut_power(host)
+        else:
+            exit_command(cluster, host)
         cluster.run_for(LONG_WAIT_SECONDS)
     assert len(cluster.checker.newest.voters) == 7
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served_job_keeps_lost_vote")
-def test_serving_machine_whose_disk_is_deleted_after_its_exit_loses_its_vote():
-    cluster = serve_finished_job(6)
-    exit_command(cluster, cluster.hosts[-1])
-    cluster.destroy_host(cluster.hosts[-1])
-    cluster.run_for(LONG_WAIT_SECONDS)
-    assert len(cluster.checker.newest.voters) == 5
 
 
 @pytest.mark.parametrize("roles", [("storage",), ("witness",)])

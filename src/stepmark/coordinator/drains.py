@@ -97,7 +97,8 @@ class Drains:
         launchers = tuple(drain.launcher for drain in operations.list_drains() if drain.is_forced)
         if not set(launchers).issubset(self.plan.signalled_launchers):
             self._notice_time = now - self._registry.paused_seconds
-        are_nodes_exiting = bool(record.outcome) and not (is_archiving or self.is_served())
+        is_served = self._context.config.target is None or self._has_serving_agent()
+        are_nodes_exiting = bool(record.outcome) and not (is_archiving or is_served)
         plan = self._choose_plan(now, record, operations, is_ending, are_nodes_exiting)
         previous, self.plan = self.plan, plan._replace(signalled_launchers=launchers)
         if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
@@ -114,10 +115,6 @@ class Drains:
         if complete := [drain for drain in self.plan.drains if drain.is_complete]:
             self.drained_nodes.update(self._find_live_nodes(complete))
         return self.plan
-
-    def is_served(self) -> bool:
-        """Whether the commands keep running after an outcome."""
-        return self._context.config.target is None or self._has_serving_agent()
 
     def list_reclaimed(self, record: ControlRecord) -> set[int]:
         """Return the absent nodes of the machines that got SIGTERM. They are not restarting."""

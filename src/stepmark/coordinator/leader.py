@@ -251,8 +251,7 @@ class Leader:
         record, registry = self.record, self._context.registry
         self._operations.discard_ended_requests(record)
         is_ending, is_archiving = self._outcome is not None, self.archive.is_pending(record)
-        lost = registry.silent_machines if record.outcome and self.drains.is_served() else set()
-        self._membership.observe_nodes(now, record, registry.get_acceptors(), lost)
+        self._membership.observe_nodes(now, record, registry.get_acceptors())
         absent = self._membership.recently_absent
         plan = self.drains.update_plan(
             now,

@@ -1,6 +1,6 @@
 """Admits live nodes as voters or witnesses and removes dead ones, through a joint membership."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Mapping
 from itertools import chain
 
 from stepmark.coordinator.checkpoint.holder_groups import update_holder_groups
@@ -21,7 +21,6 @@ class Membership:
         self.recently_absent: frozenset[int] = frozenset()
         self.candidates: Electorate | None = None
         """The members of the change that is being prepared."""
-        self._lost_machines: Set[str] = frozenset()
         self._data_fragments = data_fragments
         self._candidate_version = NO_VERSION
         self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
@@ -29,14 +28,8 @@ class Membership:
         """Since when each node is silent or cannot write to its disk."""
         self._recently_unavailable: set[int] = set()
 
-    def observe_nodes(
-        self, now: float, record: ControlRecord, nodes: LiveNodes, lost_machines: Set[str]
-    ) -> None:
-        """An absence counts only while a majority is live: a partition heals node by node.
-
-        lost_machines have timed out without an exit, so they lose their votes also after the end.
-        """
-        self._lost_machines = lost_machines
+    def observe_nodes(self, now: float, record: ControlRecord, nodes: LiveNodes) -> None:
+        """An absence counts only while a majority is live: a partition heals node by node."""
         if not has_majority(record, nodes):
             self._absence_times = {}
         unavailable = [
@@ -211,16 +204,11 @@ class Membership:
         wiped = set(find_successors(record, nodes))
         draining = {n for n, r in nodes.items() if r.info.process_id in drains.process_ids}
         unavailable = voters - storage - wiped - draining - drains.removed_nodes
-        exited = {
-            node
-            for node in (unavailable if is_ending else ())
-            if record.get_location(node).machine not in self._lost_machines
-        }
         selection = VoterSelection(
             voters,
             domains,
             storage,
-            exited | (unavailable & self._recently_unavailable),
+            unavailable if is_ending else unavailable & self._recently_unavailable,
             draining - drains.removed_nodes,
             drains.removed_nodes,
             wiped,

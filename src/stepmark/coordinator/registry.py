@@ -63,8 +63,6 @@ class Registry:
         """In the order in which their last process was removed."""
         self.timed_out: dict[int, float] = {}
         """Seconds of silence of the processes that the last check removed."""
-        self.silent_machines: set[str] = set()
-        """Their storage node or coordinator has timed out. An exit closes the connection."""
         self.agent_exit_time = float("-inf")
         """The time of the last report of the agents that are gone."""
         self.agent_join_time = float("-inf")
@@ -230,9 +228,6 @@ class Registry:
         self._add_storage_report(duplicate)
 
     def set_known_record(self, record: ControlRecord) -> None:
-        if self.silent_machines and record is not self._record:
-            locations = record.membership.node_locations.values()
-            self.silent_machines &= {location.machine for location in locations}
         self._record, self.node_names = record, record.membership.node_names
         self._departed_nodes &= self.node_names.keys()
         self.named_witnesses = record.membership.witnesses + record.membership.next_witnesses
@@ -273,8 +268,6 @@ class Registry:
         silent = (key for key in self.list_silent_processes(deadline) if key not in awaited)
         self.timed_out = {key: now - self._report_times[key] for key in silent}
         for process_id in self.timed_out:
-            if not isinstance(report := self._reports[process_id], AgentReport):
-                self.silent_machines.add(report.info.machine)
             self.remove_process(process_id)
         deadline = now - ABSENCE_TIMEOUTS * self._failure_timeout
         self._removed = {name: e for name, e in self._removed.items() if e[0] > deadline}
@@ -349,7 +342,6 @@ class Registry:
     def _add_process(self, now: float, info: NodeInfo) -> None:
         self.process_revision += 1
         self.muted.pop(info.process_id, None)
-        self.silent_machines.discard(info.machine)
         self._first_report_times[info.process_id] = now
         self.launch_ids.add(info.launch_id)
         self._process_counts[info.launch_id] += 1
