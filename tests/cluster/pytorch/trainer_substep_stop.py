@@ -20,8 +20,16 @@ class SubstepStop(TrainerCallback):
         control.should_training_stop = state.global_step == int(sys.argv[1])
 
 
+class ScalingTrainer(Trainer):
+    def training_step(self, model, inputs, item_count):
+        """It changes the batch and one of its tensors, which a second key shares."""
+        inputs.pop("alias").mul_(0.5)
+        return super().training_step(model, inputs, item_count)
+
+
 def collate_records(records):
-    return BatchEncoding({"input": torch.stack([record["input"] for record in records])})
+    rows = torch.stack([record["input"] for record in records])
+    return BatchEncoding({"input": rows, "alias": rows})
 
 
 def train(worker):
@@ -39,7 +47,8 @@ def train(worker):
         disable_tqdm=True,
     )
     dataset = [{"input": row} for row in torch.randn(6 * worker.world_size, 4)]
-    trainer = Trainer(Model(4, 2), arguments, collate_records, dataset, callbacks=[SubstepStop()])
+    trainer = ScalingTrainer(Model(4, 2), arguments, collate_records, dataset)
+    trainer.add_callback(SubstepStop())
     attach_trainer(worker, trainer)
     trainer.train()
     if worker.rank == 0:

@@ -4,6 +4,7 @@ A step is one optimizer update with its logging, evaluation and callbacks. An ep
 has `on_epoch_end` and the next `on_epoch_begin`, so a resume repeats and omits no callback.
 """
 
+import functools
 import time
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
@@ -78,6 +79,8 @@ class TrainerAdapter:
         self._ended_loader: DataLoaderShard | None = None
         self._updates: list[list[Any]] = []
         """The microbatches of the current step's remaining updates. The last is its own."""
+        self._update_copy: list[Any] | None = None
+        """The current update as it was read, because a training step may change its batches."""
         self._metrics = MetricForwarder(worker)
         overrides: dict[str, Any] = {
             "train": self._train,
@@ -201,6 +204,8 @@ class TrainerAdapter:
         """The Trainer asks for an update's microbatches once the previous update is complete."""
         while True:
             self._mark_last_update()
+            if len(self._updates[0]) > 1:
+                self._update_copy = _copy_update(self._updates[0])
             yield from self._updates[0]
             self._end_update()
             if not self._updates:
@@ -247,14 +252,13 @@ class TrainerAdapter:
                 f"the Trainer has read the batches of {update_count} updates, but its "
                 f"global_step is {global_step}; get_batch_samples must read num_batches batches"
             )
-        del self._updates[0]
+        self._updates, self._update_copy = self._updates[1:], None
 
     def _save_pending_updates(self) -> None:
-        """Other batches than those of tensors could fail the final checkpoint."""
         is_applied = self._trainer.state.global_step > self._get_update_index()
-        updates, self._updates = self._updates[is_applied:], []
-        if updates and all(_has_only_tensors(batch) for update in updates for batch in update):
-            copies = [[type(batch)(dict(batch)) for batch in update] for update in updates]
+        copies = [self._update_copy, *map(_copy_update, self._updates[1:])][is_applied:]
+        self._updates, self._update_copy = [], None
+        if copies and all(copies):
             vars(self._trainer)[_PENDING_NAME] = copies
 
     def _pop_pending_updates(self) -> list[list[Any]]:
@@ -281,6 +285,14 @@ class TrainerAdapter:
         trainer = self._trainer
         handler = trainer.callback_handler
         trainer.control = handler.on_epoch_begin(trainer.args, trainer.state, trainer.control)
+
+
+def _copy_update(batches: list[Any]) -> list[Any] | None:
+    """Return None for other batches than those of tensors, which could fail a checkpoint."""
+    if not all(map(_has_only_tensors, batches)):
+        return None
+    clone_tensor = functools.cache(torch.clone)  # Several keys may share a tensor.
+    return [type(batch)({k: clone_tensor(v) for k, v in batch.items()}) for batch in batches]
 
 
 def _has_only_tensors(batch: Any) -> bool:
