@@ -1061,3 +1061,17 @@ and another the earlier result with `--allow-change dependencies`.
 | `test_copy_of_a_run_directory_cannot_extend_the_archive_of_the_original` | It hides the original during the copy's first launches, which would now be [refused](bugs/copy_takes_running_archive.md) before they reach the archive. Its assertions are unchanged. |
 | `test_rollback_ends_at_its_timeout_if_the_archive_hangs` | It expects exit code 75 instead of 0. |
 | The two expected failures of `test_refused_upgrade.py` | For 0.5.0 they are replaced by tests that require format 6 and equal files, apart from the votes, which every election writes. They remain for 0.3.0 and 0.4.0. |
+
+## Second reading of the input's tests
+
+A model that wrote none of these changes read them. Each test named below failed when it removed the fix.
+
+| Test | Verdict |
+|---|---|
+| `test_step_may_write_to_a_file_outside_the_sample` | As strict for a mapping, which the scan does not cover. Its case with files was an expected failure. It now passes `is_last_snapshot` itself, and the test of a recovery covers the short scans, so no test covered the loop's hook. **Added:** `test_launch_accepts_a_write_before_the_last_snapshot`, for a stop and for the loop's end. |
+| `test_trial_leaves_no_waiter_in_an_event_of_its_parent` | Stricter. It keeps its assertion, still waits until the waiter has begun, and adds a forked waiter and the trial's result. |
+| `test_augmentation_in_loader_processes_is_exact_after_a_kill` | Stricter. `CountingTrainer` adds a collective to each microbatch of its jobs, and their results have one more compared count. No kill, seed or limit has changed. |
+| The two successors of `test_recovery_does_not_compare_the_dependencies_of_libraries` | Stricter. The second keeps the old assertion under the option, and the first requires the error without it. |
+
+The fixture `run_trainer` of `test_transformers_refusals.py` only gained `finish`, and every refusal is still required.
+That model then changed the job of `test_job_continues_after_a_stop_inside_an_update`: its step now [changes its batch](bugs/continued_update_has_changed_batches.md). The assertions are the same.
