@@ -1074,4 +1074,4 @@ A model that wrote none of these changes read them. Each test named below failed
 | The two successors of `test_recovery_does_not_compare_the_dependencies_of_libraries` | Stricter. The second keeps the old assertion under the option, and the first requires the error without it. |
 
 The fixture `run_trainer` of `test_transformers_refusals.py` only gained `finish`, and every refusal is still required.
-That model then changed the job of `test_job_continues_after_a_stop_inside_an_update`: its step now [changes its batch](bugs/continued_update_has_changed_batches.md). The assertions are the same.
+That model then changed the job of `test_job_continues_after_a_stop_inside_an_update`: its step now [changes its batch](bugs/continued_update_has_changed_batches.md), and one more launch [starts from its archive](bugs/stored_update_needs_archive_trust.md). The earlier assertions remain.

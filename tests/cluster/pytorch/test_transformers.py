@@ -71,7 +71,9 @@ def test_job_continues_after_a_stop_inside_an_update(create_cluster, tmp_path, m
         return result.read_text()
 
     expected, cluster = run_until(create_cluster("clean"), -1), create_cluster()
-    assert run_until(cluster, 2).startswith("2 ")
+    assert run_until(cluster, 2, archive=tmp_path / "archive").startswith("2 ")
+    # Its stored batches name no class, which would need --trust-archive.
+    assert run_until(create_cluster("copy"), 2, from_archive=tmp_path / "archive").startswith("2 ")
     assert run_until(cluster, -1, continue_after=3, allow_change=["args"]) == expected
 
 

@@ -23,6 +23,7 @@ class SubstepStop(TrainerCallback):
 class ScalingTrainer(Trainer):
     def training_step(self, model, inputs, item_count):
         """It changes the batch and one of its tensors, which a second key shares."""
+        assert type(inputs) is BatchEncoding
         inputs.pop("alias").mul_(0.5)
         return super().training_step(model, inputs, item_count)
 

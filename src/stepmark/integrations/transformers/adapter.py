@@ -35,6 +35,8 @@ from stepmark.worker.worker import Worker, open_loop
 
 _PENDING_NAME = "pending updates"
 """An attribute of the trainer, with the microbatches of each update that a stop left unapplied."""
+_BatchCopy = tuple[bool, dict[Any, torch.Tensor]]
+"""Whether it was a BatchEncoding, and its items. A stored class would need --trust-archive."""
 
 
 def attach_trainer(
@@ -79,7 +81,7 @@ class TrainerAdapter:
         self._ended_loader: DataLoaderShard | None = None
         self._updates: list[list[Any]] = []
         """The microbatches of the current step's remaining updates. The last is its own."""
-        self._update_copy: list[Any] | None = None
+        self._update_copy: list[_BatchCopy] | None = None
         """The current update as it was read, because a training step may change its batches."""
         self._metrics = MetricForwarder(worker)
         overrides: dict[str, Any] = {
@@ -264,7 +266,10 @@ class TrainerAdapter:
     def _pop_pending_updates(self) -> list[list[Any]]:
         """As after the Trainer's own resume, an interrupted update starts again."""
         trainer = self._trainer
-        updates: list[list[Any]] = vars(trainer).pop(_PENDING_NAME, [])
+        updates = [
+            [BatchEncoding(items) if is_encoding else items for is_encoding, items in copies]
+            for copies in vars(trainer).pop(_PENDING_NAME, [])
+        ]
         if trainer.state.global_step + len(updates) < self._loop.step:
             raise UsageError(
                 f"the job cannot continue after step {self._loop.step}: it stopped inside an "
@@ -287,12 +292,15 @@ class TrainerAdapter:
         trainer.control = handler.on_epoch_begin(trainer.args, trainer.state, trainer.control)
 
 
-def _copy_update(batches: list[Any]) -> list[Any] | None:
+def _copy_update(batches: list[Any]) -> list[_BatchCopy] | None:
     """Return None for other batches than those of tensors, which could fail a checkpoint."""
     if not all(map(_has_only_tensors, batches)):
         return None
     clone_tensor = functools.cache(torch.clone)  # Several keys may share a tensor.
-    return [type(batch)({k: clone_tensor(v) for k, v in batch.items()}) for batch in batches]
+    return [
+        (type(batch) is BatchEncoding, {key: clone_tensor(value) for key, value in batch.items()})
+        for batch in batches
+    ]
 
 
 def _has_only_tensors(batch: Any) -> bool:
