@@ -223,8 +223,8 @@ def _note_rollback(record: ControlRecord, timeout: float) -> int | None:
             return 0  # The job has made no copy.
         message = (
             f"cannot note the rollback in {url}: {error}. Repeat this command once that store "
-            "works. Otherwise --from-archive without --from-step may resume the discarded steps, "
-            "until the job commits again"
+            "works, unless the job has resumed. Until the job's next copy, --from-archive "
+            "without --from-step may resume the discarded steps"
         )
         print(escape_controls(message), file=sys.stderr)
         return None

@@ -21,7 +21,7 @@ READ_TIMEOUT_SECONDS = 5.0
 
 
 def find_originals(run_dir: Path) -> dict[DirectoryIdentity, str]:
-    """Return each original that still holds run_dir's job, and the archive that it has written."""
+    """Return each original that can continue run_dir's job, and the archive it has written."""
     originals: dict[DirectoryIdentity, str] = {}
 
     def read_originals() -> None:
@@ -31,13 +31,19 @@ def find_originals(run_dir: Path) -> dict[DirectoryIdentity, str]:
                 if os.stat(path).st_ino != inode or run_dir.samefile(path):
                     continue
                 record = _read_newest_record(Path(path))
-                if own and record and record.job_id == own.job_id:
+                if own and record and record.job_id == own.job_id and not _supersedes(own, record):
                     state = record.archive
                     originals[path, inode] = state.url if state.published_sequence else ""
 
     if candidates := [entry for entry in _list_candidates(run_dir) if entry[0] != str(run_dir)]:
         wait([DiskThread().run_call(read_originals)], READ_TIMEOUT_SECONDS)
     return originals.copy()
+
+
+def _supersedes(own: ControlRecord, original: ControlRecord) -> bool:
+    """Whether own has continued the archive of original, whose copies it therefore refuses."""
+    is_newer = own.archive.published_sequence > original.archive.published_sequence
+    return is_newer and own.archive.url == original.archive.url
 
 
 def _list_candidates(run_dir: Path) -> tuple[DirectoryIdentity, ...]:

@@ -203,6 +203,22 @@ def test_copy_takes_the_archive_only_once_its_stopped_original_is_gone(tmp_path)
     assert read_archive_record(str(tmp_path / "archive")).finished
 
 
+def test_machines_move_to_other_disks_one_at_a_time(machines, tmp_path):
+    options = ("--archive", archive := tmp_path / "archive")
+    machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
+    machines.wait(75)
+    machines.root = tmp_path / "moved"
+    machines.root.mkdir()
+    for host in machines.hosts:
+        (machines.root / host).symlink_to(tmp_path / host)
+    for host, step in zip(machines.hosts, (12, 14), strict=False):
+        (machines.root / host).unlink()
+        shutil.copytree(tmp_path / host, machines.root / host)
+        machines.start(range(3), *options, "--stop-at-step", step, workers=1)
+        machines.wait(75)
+        assert read_archive_record(str(archive)).get_committed_step() == step
+
+
 def test_only_a_minority_of_copied_machines_continues_the_archive(machines, tmp_path):
     options = ("--archive", archive := tmp_path / "archive")
     machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
