@@ -1,6 +1,6 @@
 # Earlier measurements
 
-Apart from the last two sections, these figures were measured on version 0.1.0, or on development commits between it and 0.2.0. They
+Unless a heading names another version, these figures were measured on version 0.1.0, or on development commits between it and 0.2.0. They
 describe that code, and some name options that no longer exist. Current figures are in
 [docs/performance.md](../docs/performance.md).
 
@@ -501,3 +501,60 @@ A step took 2.5 s, of which the median rank waited for 0.9 s.
 A silent machine adds the failure timeout of 5 s to R. [Gated uploads](../docs/architecture.md#uploading-while-ranks-wait) cost 1 s in one sample, and 8 to 10 s
 in two in which starved machines were last. The leader then chose paced uploads, at 4.5 to 7.4 s. Gating needs waits, and fast machines that receive
 for the slow ones, so a job on ten machines gains little.
+
+## 475 workers, between 0.5.0 and 0.6.0
+
+One [16-minute run](time-profile-after-tails.md) of commit ebaba7fa had 475 workers and 24 spares. Each machine ran [`stepmark node`](../docs/benchmark.md#many-machines) with the defaults, apart from
+fixed intervals for more samples, no trial restore, and `--allow-change arithmetic` for the unequal processors:
+
+```sh
+--checkpoint-steps 26 --snapshot-seconds 30 -- --steps 235 --hash-rounds 3800 --near-end
+```
+
+Through killed workers, the loss of 5% of the machines, notices and a power loss of all, the output and the final state equalled those of a model of the job, bit for bit.
+A step took 2.5 s, of which the median rank waited for 0.9 s.
+
+| Figure | Measured | Target |
+|---|---|---|
+| C, 7 checkpoints | 5.4 s (2.3 to 8.6) | 0.3 s |
+| L, gated; paced; paced after a loss or notice | 43 to 46 s; 10 to 11 s; 14 to 31 s | 15 s |
+| A commit that the job waits for: at its end; in a recovery; after notices | 5.6 s; 6.7 and 7.6 s; 10.6 and 13.6 s | 6.5 s |
+| c, 10 snapshots; the mean rank's delay | 0.6 s (0 to 1.5); 0.13 s | 0.05 s |
+| The median rank's pause for a snapshot; for the first after a restart | 30 ms; 50 to 60 ms | |
+| R of a killed worker, which commits the local snapshots | 7.4 and 8.5 s | 9 s |
+| R of a machine whose processes are killed and whose disk is lost; of 24 such machines | 2.3 s; 5.6 s | 9 s |
+| Peak memory of a machine | 2.0 GB | |
+| Projected lost time, p = 1 | **3.5%** (2.4 to 4.3) | 0.95% |
+| The same, p = 1/4 | 2.6% | 0.75% |
+
+A silent machine adds the failure timeout of 5 s to R. Three [gated uploads](../docs/architecture.md#uploading-while-ranks-wait) cost 3 to 11 s, nearly all through the one or two
+most starved machines, and four paced ones 3 to 9 s. Gating needs waits, and fast machines that receive for the slow ones, so a job on ten machines gains little.
+
+[On the same 68 machines](tails-comparison.md), a commit that the job waits for took 7.3 s against 9.4 s in 0.5.0, and R of a killed worker 7.7 s against 10.9 s. C was equal within the noise.
+
+## Other jobs on many machines, shortly before 0.5.0
+
+These are single runs of commit ba91155f, in which a gated upload could exceed the release's 48 s.
+
+| Job | C | Projected lost time, p = 1 |
+|---|---|---|
+| [64 workers](comparison-64.md#on-contended-hosts-for-050), paced | 5.2 s (3.4 to 7.0) | 3.3% |
+| `torchrun` with `async_save` at its best rate, on the same machines | 5.9 s (4.6 to 7.2) | 4.0% |
+| Ten workers without spares: synthetic; FSDP2; DDP | 4.1 s; 2.4 s; 5.1 s, from one sample | 2.9%; 2.2% and 3.6% without R |
+
+A [preemptible fleet](preemptible-fleet.md#the-second-run) had 64 workers of 0.1 to 2.5 GB, `--prestart` and a set-up of 70 s. Its output was right through
+a killed worker, a notice and a partitioned machine. C was 18 s (14 to 23), and gating gained nothing. With an interruption every 30 minutes, the projected
+lost time is **17%**, against a target of 6%.
+
+## The control plane, shortly before 0.5.0
+
+Steps sleep in these runs, and parts have 1 MB or take no time, so they give no lost time.
+
+| Figure | [3,936 ranks on 500 VMs](large-fleet.md), commit 6f010b48 | [16,384 emulated ranks](leader-scaling.md#the-second-pass), commit 413dbe8a |
+|---|---|---|
+| A commit | 5.9 s (4.5 to 12.1), with a step of 2.5 s | 3.1 to 4.9 s |
+| The leader's share of a core between commits | 0.2 | 0.33 |
+| R of a killed worker | 6.5 s | |
+| An election | | 2.2 to 2.4 s |
+| `status` | 0.7 to 1.0 s | 0.5 to 0.8 s |
+| `verify` | 13 s | |
