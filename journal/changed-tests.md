@@ -1075,3 +1075,5 @@ A model that wrote none of these changes read them. Each test named below failed
 
 The fixture `run_trainer` of `test_transformers_refusals.py` only gained `finish`, and every refusal is still required.
 That model then changed the job of `test_job_continues_after_a_stop_inside_an_update`: its step now [changes its batch](bugs/continued_update_has_changed_batches.md), and one more launch [starts from its archive](bugs/stored_update_needs_archive_trust.md). The earlier assertions remain.
+
+In `test_use_of_an_unsaved_attribute_names_it`, `zlib.crc32` replaced `torch.tanh`, which is [now saved by name](bugs/added_library_submodules_cannot_resume.md). Both are builtin functions, the row still calls the value, and the assertions are unchanged.

@@ -9,6 +9,7 @@ import random
 import re
 import threading
 import types
+import zlib
 from collections import OrderedDict, deque
 
 import numpy as np
@@ -194,7 +195,7 @@ def test_attributes_of_an_optimizer_are_restored():
     ("create_value", "use_value"),
     [
         (lambda: re.compile("a"), lambda value: value.pattern),
-        (lambda: torch.tanh, lambda value: value(torch.ones(1))),
+        (lambda: zlib.crc32, lambda value: value(b"a")),
         (threading.Event, lambda value: isinstance(value, threading.Event)),
         (random.SystemRandom, bool),
         (lambda: {(threading.Event, 1): 2}, len),
