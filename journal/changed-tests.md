@@ -1077,3 +1077,18 @@ The fixture `run_trainer` of `test_transformers_refusals.py` only gained `finish
 That model then changed the job of `test_job_continues_after_a_stop_inside_an_update`: its step now [changes its batch](bugs/continued_update_has_changed_batches.md), and one more launch [starts from its archive](bugs/stored_update_needs_archive_trust.md). The earlier assertions remain.
 
 In `test_use_of_an_unsaved_attribute_names_it`, `zlib.crc32` replaced `torch.tanh`, which is [now saved by name](bugs/added_library_submodules_cannot_resume.md). Both are builtin functions, the row still calls the value, and the assertions are unchanged.
+
+## Second reading of copies, rollbacks and refused upgrades
+
+Another model read these, and ran the earlier version of the last one.
+
+| Test | Verdict |
+|---|---|
+| `test_copy_of_a_run_directory_cannot_extend_the_archive_of_the_original` | As strict. Its launches and assertions are unchanged, and its last launch still reaches the archive's own refusal. |
+| `test_rollback_ends_at_its_timeout_if_the_archive_hangs` | As strict: one exact exit code and both messages. |
+| `test_archive_that_was_unreachable_at_a_rollback_shows_it` | As strict. The test before it checks the exit code that it now ignores. |
+| The replacements in `test_refused_upgrade.py` | Weaker: they compared nothing of a vote. They now compare its job, catalog, checkpoints and output. Its ballot must differ. |
+| `test_machines_show_their_setup_in_the_archive` | Weaker, and not recorded: its job finished instead of getting SIGTERM. The earlier version passes, but its exit without agents takes 65 s, as in 0.5.0. A second case now sends SIGTERM in the first step. |
+
+That model [undid the expiry without clocks](bugs/last_copy_waits_after_crash.md). So `test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock` is an expected failure again, and
+`test_resume_does_not_wait_for_the_old_heartbeat_of_a_crashed_launch` replaces `test_resume_replaces_the_heartbeat_of_a_crashed_launch`. It also requires the replaced file, and forbids any wait.

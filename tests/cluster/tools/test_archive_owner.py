@@ -141,15 +141,21 @@ def test_import_into_the_archive_of_a_resume_in_its_setup_is_refused(cluster, tm
     assert (read_tree(archive) == expected_tree) == is_refused
 
 
-def test_machines_show_their_setup_in_the_archive(machines, tmp_path):
+@pytest.mark.parametrize("is_terminated", [False, True])
+def test_machines_show_their_setup_in_the_archive(machines, tmp_path, is_terminated):
     options = ("--archive", archive := tmp_path / "archive", "--failure-timeout", 2)
     machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
     machines.wait(75)
     machines.hold_at("step-10")
+    if is_terminated:  # The job must not finish before the leader acts on the signal.
+        options += ("--stop-at-step", 80)
     machines.start(range(3), *options, workers=1)
     wait_until(lambda: list(archive.glob("heartbeat.*.setup")), machines.read_logs)
+    if is_terminated:
+        machines.terminate()
+        wait_until(lambda: machines.read_logs().count("SIGTERM") >= 3, machines.read_logs)
     machines.hold_at()
-    machines.wait(0)
+    machines.wait(75 if is_terminated else 0)
     assert not list(archive.glob("*.setup*"))
 
 
