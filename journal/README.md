@@ -194,6 +194,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [late-fixes-test.md](late-fixes-test.md) | The last fixes of exports, rollbacks and failovers |
 | [input-fixes-test.md](input-fixes-test.md) | The last fixes of loaders, the Trainer and indirect libraries |
 | [archive-fixes-test.md](archive-fixes-test.md) | The last fixes of archive heartbeats, moved directories and the retained format |
+| [voters-test.md](voters-test.md) | The votes of serving machines, the wait for a displaced disk, and recoveries after a delay |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
 | [open-wrong-results.md](open-wrong-results.md) | Why each known wrong result stays open, with its expected failure |
 | [known-wrong-results.md](known-wrong-results.md) | The test of each wrong result of 0.2.0, and a trial of the migration |

@@ -1048,6 +1048,13 @@ Another model read it: it is stricter.
 
 The setup `displace_original` lets a launch fail for lost fragments within three failure timeouts. That launch now [waits for 600 s](bugs/clone_displaces_original.md), which left two fragments of cancelled repairs on the clone.
 `test_job_fails_and_deletes_nothing_if_neither_disk_has_the_fragments` took their collection for a deletion. The setup now sets that timeout to 0 for its own launch, so every test starts from the same disks as before. No assertion has changed.
+Another model read it: the tests are as strict. In each of the setup's three variants, the record's version and step and each disk's fragment ids were equal before and after the change.
+The timeout is restored before the tested launch.
+
+## The votes of silent serving machines
+
+With [the fix that was undone](bugs/served_power_off_loses_quorum.md) went the two tests that required a lost vote. `test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain` is an expected failure again, as in `bc3e87d5`.
+The test of exits without a notice now also covers a power loss.
 
 ## Indirect libraries in a recovery
 

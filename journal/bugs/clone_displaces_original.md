@@ -45,3 +45,8 @@ The tests are `test_restart_names_and_awaits_a_displaced_original_that_is_a_minu
 
 **Its cost.** The record has one more field. A hopeless launch fails up to 600 s later if a node that lacks fragments has changed its name. The wait has a limit because the original may be gone, and nothing commits during it.
 A later original is tried by the next launch, and loses no fragment.
+
+**The clone ends first.** The voters' tester, a model, ended the clone during that wait and then started the original, on real processes. The job failed with `damaged beyond repair`.
+The original counted as present although no disk in use could be exchanged for it, and the postponed error outlasted its return. A disk is now awaited until it is in use or can be exchanged,
+and a new generation then reads the fragments again. The job resumed when the original started 1 s and 12 s after the clone's end. The test is `test_awaited_original_is_used_if_its_clone_has_ended_first`.
+The cost is that a hopeless launch also waits while such a disk is ignored.

@@ -645,6 +645,30 @@ def test_launch_in_which_a_clone_takes_the_identity_awaits_the_original():
     cluster.run_until_step(cluster.get_committed_step() + 2)
 
 
+@pytest.mark.parametrize("delay_seconds", [0.1, 4 * FAILURE_TIMEOUT])
+@pytest.mark.parametrize("is_first_launch", [False, True])
+def test_awaited_original_is_used_if_its_clone_has_ended_first(is_first_launch, delay_seconds):
+    if is_first_launch:
+        cluster = start_cluster(step_count=60)
+        original, damaged, _ = cluster.list_hosts("storage")
+        clone = start_older_clone(cluster, original)
+        cluster.cut_power(*cluster.hosts)
+        cluster.delete_fragments(damaged.disk, damaged.disk.fragments)
+    else:
+        cluster, original, clone = displace_original()
+    cluster.hosts.remove(original)
+    cluster.relaunch_job()
+    cluster.run_for(4 * FAILURE_TIMEOUT)
+    assert f"{original.name}-storage" in cluster.find_leader().get_status().message
+    cluster.crash_node(clone.find_acceptor())
+    cluster.cut_power(clone)
+    cluster.hosts.remove(clone)
+    cluster.run_for(delay_seconds)
+    cluster.hosts.append(original)
+    cluster.start(original)
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
 def test_restart_fails_if_a_displaced_original_stays_away():
     cluster, original, _ = displace_original()
     cluster.hosts.remove(original)

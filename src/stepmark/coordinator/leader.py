@@ -122,6 +122,8 @@ class Leader:
         """The ignored disk that the next generation tries, in place of a failure of this one."""
         self._damage_message = ""
         """The launch fails with it unless a disk that has the lacking fragments reports in time."""
+        self._awaited_names: set[str] = set()
+        """Of the displaced disks for which this generation has postponed its failure."""
         self._decision = OutcomeDecision(context, operations)
         self._writer = RecordWriter(
             LaunchWriter(context, self.formation),
@@ -211,7 +213,7 @@ class Leader:
             self._fail_launch(now, str(error), isinstance(error, CorruptionError))
         if self._damage_message:  # A repair would add objects that the displaced disk lacks.
             self.rewrites.advance_tasks(now, self.record, self.storage, RewriteLimits())
-        if self._duplicate:
+        if self._duplicate or self._has_awaited_disk():
             decision = LeaderDecision.START_GENERATION
         if self.group and self.group.is_running:
             ends = decision is not LeaderDecision.CONTINUE or self._outcome is not None
@@ -466,11 +468,11 @@ class Leader:
         if lacks_fragments and not (self._outcome or self.record.outcome):
             registry = self._context.registry
             self._duplicate = registry.find_untried_duplicate()
-            if self._duplicate:
+            if self._duplicate or self._has_awaited_disk():
                 return
             # A displaced disk may have yet to connect. The wait would block an evacuation.
             timeout = self._context.config.failure_timeout
-            if self._list_absent_displaced_nodes():
+            if names := self._list_absent_displaced_nodes():
                 timeout = max(timeout, DISPLACED_DISK_TIMEOUT_SECONDS)
             may_connect = now - registry.start_time < timeout
             if may_connect and self._must_stop:
@@ -478,13 +480,22 @@ class Leader:
                 return
             if may_connect and not self.drains.plan.has_deadline:
                 self._damage_message = message
+                self._awaited_names.update(names)
                 return
         self._decision.fail_launch(self.record, message, bool(self.group and self.group.is_running))
 
+    def _has_awaited_disk(self) -> bool:
+        """Whether one is in use now. Only a new generation reads the lacking fragments again."""
+        if not self._awaited_names or self._outcome or self.record.outcome:
+            return False
+        reports = self._context.registry.storage.values()
+        return any(report.info.name in self._awaited_names for report in reports)
+
     def _list_absent_displaced_nodes(self) -> list[str]:
+        """A live disk is absent too until it is in use, or can be exchanged for the one in use."""
         registry = self._context.registry
-        reports = (*registry.duplicates.values(), *registry.list_job_disks().values())
-        live = {report.info.name for report in reports}
+        duplicates = (r for r in registry.duplicates.values() if r.node_id in registry.storage)
+        live = {report.info.name for report in (*duplicates, *registry.storage.values())}
         return sorted(set(find_displaced_names(self.record, registry.storage).values()) - live)
 
     def _list_spares(self) -> list[int]:
