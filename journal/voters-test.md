@@ -8,6 +8,7 @@ A model tested `db77fb87` and `4776815d` on real processes. Each case ran once. 
 | A displaced original starts 12 s into the wait | The job resumed. `status` and the launcher named the disk. |
 | The same, after the clone has ended | [The job failed](bugs/clone_displaces_original.md). Fixed. |
 | `stop`, or SIGTERM to all machines, during that wait | All commands exited, with 75 and with 1. |
+| `rollback` during that wait | It was refused, and said to run `stop` first. |
 | The whole wait of 600 s (simulated) | No fragment was deleted during it. The job then failed, and the next launch resumed with the original. |
 
 ## Recoveries after a delay
@@ -27,4 +28,4 @@ Held packets raised the kernel's round trip to 1.5 s. That delays little, becaus
 
 - Every coordinator now reads `TCP_INFO` in each retry interval, and handles no error of that call. No sandboxed kernel was tried.
 - A job whose machines all have new addresses, and whose data is damaged, may wait 600 s for names that no longer exist. `stop` ends that wait.
-- A rollback or a pin during that wait was not tried.
+- A pin during that wait was not tried.
