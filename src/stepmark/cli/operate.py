@@ -157,7 +157,9 @@ def roll_back(job: Job, run_dir: Path | None, step: Step, timeout: Timeout = 60.
     """Go back to an older checkpoint. Newer checkpoints and their output are deleted."""
     job.deadline = time.monotonic() + timeout
     if (status := job.send_commands()) and status.intact_step is not None:
-        _discard_lost_checkpoints(job, step, status.intact_step, timeout)
+        record = _discard_lost_checkpoints(job, step, status.intact_step, timeout)
+        if record.archive.url and not _is_copied_job(job.get_status(), run_dir):
+            _note_rollback(record, timeout)  # A failure only warns: the job is already resuming.
         return
     view = job.get_view()
     worker_count = len(view.find_checkpoint(step).parts)
@@ -231,7 +233,9 @@ def _note_rollback(record: ControlRecord, timeout: float) -> int | None:
     return archived_step
 
 
-def _discard_lost_checkpoints(job: Job, step: int, intact_step: int, timeout: float) -> None:
+def _discard_lost_checkpoints(
+    job: Job, step: int, intact_step: int, timeout: float
+) -> ControlRecord:
     """No leader exists while a manifest is lost, so the candidate itself applies the rollback."""
     if step != intact_step:
         raise UsageError(
@@ -246,9 +250,11 @@ def _discard_lost_checkpoints(job: Job, step: int, intact_step: int, timeout: fl
                 f"rollback is pending after {timeout:g} s: {format_status_line(status)}"
             )
         time.sleep(POLL_SECONDS)
-    if command.edit_id not in job.get_view(refresh=True).record.index.edit_ids:
+    record = job.get_view(refresh=True).record
+    if command.edit_id not in record.index.edit_ids:
         raise StepmarkError("the job has found its manifest again, and was not rolled back")
     print(f"the job resumes from step {step}, without the checkpoints whose manifests are lost")
+    return record
 
 
 def check_can_drain(status: JobStatus, machine: str) -> None:
