@@ -86,6 +86,9 @@ class Program:
         self._saved_imports |= saved  # After a resize, a rank continues several.
         self._imports |= {key: saved[key] for key in saved if saved[key].fingerprint == GENERATED}
         known = {key: each for key, each in self._imports.items() if each.fingerprint != GENERATED}
+        for key in known.keys() - saved.keys():
+            if key.startswith(user_code.DEPENDENCY_PREFIX):  # It may replace a vendored copy.
+                known.setdefault(f"{user_code.SHADOWING_PREFIX}{get_library_name(key)}", known[key])
         self._compare_imports(
             {key: known.get(key) or predict_import(key, saved[key]) for key in saved}
         )

@@ -213,6 +213,12 @@ def install_library(project, version, distribution):
     project.write(f"path/dependency-{version}.dist-info/RECORD", "dependency.py,,\n")
 
 
+def install_vendored_dependency(project):
+    project.write("job/helper.py", "import sys\nsys.path.insert(0, 'vendor')\nimport cleaning")
+    project.write("vendor/dependency.py", "")
+    project.write("vendor/dependency-0.1.dist-info/RECORD", "dependency.py,,\n")
+
+
 @pytest.mark.parametrize(
     ("statement", "distribution"),
     [
@@ -270,13 +276,33 @@ def test_dependency_that_only_a_child_imports_is_compared(tmp_path):
 def test_dependency_that_shadows_an_installed_one_is_compared_only_at_its_import(tmp_path, call):
     project = Project(tmp_path, f"restore()\n{call}")
     install_library(project, "1.0", "cleaning")
-    project.write("job/helper.py", "import sys\nsys.path.insert(0, 'vendor')\nimport cleaning")
-    project.write("vendor/dependency.py", "")
-    project.write("vendor/dependency-0.1.dist-info/RECORD", "dependency.py,,\n")
+    install_vendored_dependency(project)
     assert project.run() == project.run() == UNCHANGED
     vendor = project.directory / "vendor"
     (vendor / "dependency-0.1.dist-info").rename(vendor / "dependency-0.2.dist-info")
     assert "dependency is 0.2, expected 0.1" in project.run()
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "import_helper(); restore()",
+        pytest.param(
+            "restore(); import_helper()",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="missing_vendored_dependency_accepted"
+            ),
+        ),
+    ],
+)
+def test_installed_dependency_cannot_replace_the_one_that_shadowed_it(tmp_path, body):
+    project = Project(tmp_path, body)
+    install_library(project, "1.0", "cleaning")
+    install_vendored_dependency(project)
+    assert project.run() == project.run() == UNCHANGED
+    shutil.rmtree(project.directory / "vendor")
+    assert "dependency is 1.0, expected 0.1" in project.run()
+    assert [project.run("dependencies"), project.run()] == ["accepted", UNCHANGED]
 
 
 def test_error_type_tells_the_leader_that_only_libraries_differ(tmp_path):
