@@ -54,6 +54,7 @@ class ConsumerTrace:
             for frame in self._frames[:1]
             if _is_call_result_used(frame) and not _is_calling_next(frame)
         ]
+        self._first_offset = self._frames[0].f_lasti if self._frames else 0
         for frame in self._frames:
             frame.f_trace = self._handle_event
         sys.settrace(self._handle_event)
@@ -61,6 +62,8 @@ class ConsumerTrace:
     def stop_tracing(self) -> bool:
         """Return whether it is certain that no such code has run."""
         was_tracing = self._is_tracing and not self.is_callback
+        if was_tracing and self._frames:
+            was_tracing = not _is_in_repeated_condition(self._frames[0], self._first_offset)
         self._remove_trace_functions()
         while self._frames:
             read_locals(self._frames.pop())  # It frees the copy of the locals that an event makes.
@@ -104,6 +107,18 @@ def _is_calling_next(frame: FrameType) -> bool:
         if call and each.positions
         if (each.positions.lineno, each.positions.col_offset) == (call.lineno, call.col_offset)
     )
+
+
+def _is_in_repeated_condition(frame: FrameType, first_offset: int) -> bool:
+    """Whether the frame executes another copy of the call at `first_offset`.
+
+    A `while` statement has a second copy of its condition after its body. On one line, no line
+    event precedes that copy.
+    """
+    positions = list(frame.f_code.co_positions())
+    first, current = positions[first_offset // 2], positions[frame.f_lasti // 2]
+    between = positions[first_offset // 2 : frame.f_lasti // 2]  # One call has several offsets.
+    return first == current and any(position != first for position in between) and None not in first
 
 
 def _is_in_for_statement(frame: FrameType) -> bool:

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import heapq
+import itertools
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -103,6 +104,21 @@ def request_explicitly(steps):
 )
 def test_steps_that_the_job_can_apply_are_accepted(consume):
     assert not is_refused(consume)
+
+
+def add_on_one_line(steps, total=0):
+    while (step := next(steps, None)) is not None: total += step  # fmt: skip  # noqa: E701
+
+
+def add_pairs_on_one_line(steps, total=0):
+    while pair := list(itertools.islice(steps, 2)): total += sum(pair)  # fmt: skip  # noqa: E701
+
+
+def test_while_statement_on_one_line_is_refused_only_if_it_reads_ahead():
+    for _ in range(20):  # The interpreter specializes the calls.
+        assert not is_refused(add_on_one_line)
+        assert is_refused(add_pairs_on_one_line)
+        assert is_refused(lambda steps: (next(steps), next(steps)))
 
 
 def map_lazily(pool_class, steps):
