@@ -1099,3 +1099,5 @@ Another model read these, and ran the earlier version of the last one.
 
 That model [undid the expiry without clocks](bugs/last_copy_waits_after_crash.md). So `test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock` is an expected failure again, and
 `test_resume_does_not_wait_for_the_old_heartbeat_of_a_crashed_launch` replaces `test_resume_replaces_the_heartbeat_of_a_crashed_launch`. It also requires the replaced file, and forbids any wait.
+
+The expected failure of `test_module_in_reshard_may_have_a_new_parameter` required an exact resize. `test_new_parameter_is_refused_if_the_optimizer_would_get_another` requires [a refusal](bugs/reshard_loses_rebound_parameters.md) instead, and the exact case remains.

@@ -18,5 +18,3 @@ A tester, a model, ran small jobs on real processes, and compared each with its 
 ## Leads
 
 - A resume fails after a step has added a peft adapter, or a copy of a `transformers` block that has output hooks. An added Llama layer fails the snapshot, as in 0.5.0.
-- A step replaces a layer of a module in `reshard` by a new one of its class, and the optimizer keeps the old parameters. After a resize, the optimizer trains the new layer.
-- `while (step := next(steps, None)) is not None: total += step` on one line is refused as reading ahead, as in 0.5.0.

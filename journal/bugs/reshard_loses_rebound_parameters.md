@@ -1,4 +1,4 @@
-Status: fixed by a refusal, except for a parameter that a step has created
+Status: fixed by a refusal
 
 # A resize undid a step's rebinding of the parameters of a module in `reshard`
 
@@ -8,9 +8,13 @@ Status: fixed by a refusal, except for a parameter that a step has created
 
 **Fix.** The resize is refused if two names share a parameter on one side only, or if a name has another name's initial parameter.
 
-**Left.** A new parameter is loaded into the initial one. That is exact if the step has also given it to an optimizer in `reshard`, so it is not refused.
-It is wrong if the optimizer has kept the old one, or is not in `reshard`. Comparing which parameters the optimizers hold was not tried.
+**A new parameter** is loaded into the initial one at its position. That is exact if the step has replaced the old one in all of its holders, and all are in `reshard`.
+So the resize pairs each saved parameter with the object that gets its value, and is refused unless a new parameter and its object occur in only one pair.
 
-**Tests.** `test_module_in_reshard_is_refused_if_steps_have_rebound_its_parameters`. The script holds. One case of `test_module_in_reshard_may_have_a_new_parameter` is expected to fail.
+**A false refusal.** The resize tester, a model, found that the first fix refused a job that 0.5.0 resized exactly: an optimizer of the rank's own parameters preceded the model in `state`.
+The origins of the parameters were then positions in that optimizer, which looked moved. Such origins are now left to [the check of optimizers](reshard_loses_optimizer_bindings.md).
 
-**Cost.** A job that exchanges two layers is refused also if its optimizer has no state.
+**Tests.** `test_module_in_reshard_is_refused_if_steps_have_rebound_its_parameters`, `test_new_parameter_is_refused_if_the_optimizer_would_get_another` and
+`test_optimizer_in_reshard_may_have_the_parameters_of_its_rank`. The script holds.
+
+**Cost.** A job that exchanges two layers is refused also if its optimizer has no state. One that replaces a parameter may be refused if its optimizer's parameters depend on the rank.

@@ -23,12 +23,16 @@ def list_runtime_values(structure: Structure, index: int, field: str) -> dict[st
     return list_entries(structure, list_entries(structure, node.items[1])[field])
 
 
-def find_rebound_parameter(structure: Structure, index: int, objects: dict[str, Any]) -> str | None:
+def find_rebound_parameter(
+    structure: Structure, index: int, objects: dict[str, Any], keys: Collection[str]
+) -> str | None:
     """Name a parameter of node `index` that steps have tied, untied or moved to another name.
 
     Args:
         objects: Those of the new process, by origin.
+        keys: Those in `reshard`. The positions in such an optimizer may depend on the rank.
     """
+    optimizer_prefixes = tuple(f"{key}<runtime>[" for key in keys)
     module = objects.get(structure.origins[index])
     saved = list_runtime_values(structure, index, "parameters")
     if not (saved and module is not None and hasattr(module, "named_parameters")):
@@ -40,12 +44,57 @@ def find_rebound_parameter(structure: Structure, index: int, objects: dict[str, 
     for name, value in saved.items():
         if type(value) is not tuple or name not in initial:
             continue
-        source = objects.get(structure.origins.get(value[0], ""))
+        origin = structure.origins.get(value[0], "")
+        source = None if origin.startswith(optimizer_prefixes) else objects.get(origin)
         first_name = names_by_id.setdefault(id(initial[name]), name)
         is_moved = id(source) in initial_ids and source is not initial[name]
         if is_moved or names_by_node.setdefault(value, name) != first_name:
             return name
     return None
+
+
+def list_parameter_slots(structure: Structure, index: int, target: Any) -> list[tuple[int, Any]]:
+    """Pair the parameter nodes of a module or optimizer with those of `target` at their positions.
+
+    Optimizer groups of unequal length are left to `load_state_dict`.
+    """
+    nodes: list[Any] = structure.nodes
+    pairs: list[tuple[Value, Any]] = []
+    if nodes[index].kind == "module" and hasattr(target, "named_parameters"):
+        saved = list_runtime_values(structure, index, "parameters")
+        initial = target.named_parameters(remove_duplicate=False)
+        pairs += ((saved.get(name), parameter) for name, parameter in initial)
+    elif nodes[index].kind == "optimizer" and hasattr(target, "param_groups"):
+        saved_groups = nodes[nodes[index].items[1][0]].items
+        for value, group in zip(saved_groups, target.param_groups, strict=False):
+            if len(items := nodes[value[0]].items) == len(group["params"]):
+                pairs += zip(items, group["params"], strict=True)
+    return [(value[0], parameter) for value, parameter in pairs if type(value) is tuple]
+
+
+def rename_parameter_origins(
+    structure: Structure, keys: Collection[str], objects: dict[str, Any]
+) -> None:
+    """Name a module's parameters after it, if an optimizer in `keys` has others at their origins.
+
+    An optimizer that precedes the module in the state gives them their origins, and its parameters
+    may depend on the rank. `objects` are those of the new process, by origin.
+    """
+    nodes: list[Any] = structure.nodes
+    origins, optimizer_prefixes = structure.origins, tuple(f"{key}<runtime>[" for key in keys)
+    paths: dict[int, list[str]] = {}
+    for index, origin in origins.items() if keys else ():
+        if nodes[index].kind == "module" and not nodes[index].items[3:]:
+            for name, value in list_runtime_values(structure, index, "parameters").items():
+                if (path := f"{origin}<runtime>/parameters/{name}") in objects:
+                    paths.setdefault(get_node_index(value), []).append(path)
+    for index, candidates in paths.items():
+        origin = origins.get(index, "")
+        is_other = all(objects.get(origin) is not objects[path] for path in candidates)
+        if is_other and origin.startswith(optimizer_prefixes):
+            origins[index] = candidates[0]
+            if (gradient := get_node_index(getattr(nodes[index], "grad", None))) in origins:
+                origins[gradient] = origins[gradient].replace(origin, candidates[0], 1)
 
 
 def list_attributes(structure: Structure, index: int) -> dict[str, Value]:

@@ -1,6 +1,7 @@
 """The values that the job's `reshard` functions compute, in place of those of a snapshot."""
 
 import json
+from collections import Counter
 from collections.abc import Collection
 from itertools import compress
 from typing import Any
@@ -13,7 +14,10 @@ from stepmark.state.memory.ranges import copy_elements, describe_array, get_addr
 from stepmark.state.resharding.module_nodes import (
     add_unlisted_buffers,
     find_rebound_parameter,
+    list_attributes,
     list_entries,
+    list_parameter_slots,
+    rename_parameter_origins,
     reset_buffers,
 )
 from stepmark.state.resharding.old_values import find_entry
@@ -34,6 +38,7 @@ from stepmark.state.snapshot.paths import (
     ATTRIBUTES,
     index_paths,
     is_subpath,
+    join_attribute_path,
     join_path,
     list_children,
 )
@@ -55,27 +60,35 @@ def remove_values(
     nodes, roots = structure.nodes, [structure.state]
     previous_indexes = list_descendants(structure, roots)
     entries = {key: entry for key in keys if (entry := find_entry(structure, key))}
-    origins, created_keys = {}, {}
+    origins, created_keys, slots, inner_optimizers = {}, {}, {}, {}
+    values = [container.items[position] for container, position in entries.values()]
+    visible_indexes = list_descendants(structure, values, follows_tables=False)
     for key, (container, position) in entries.items():
         indexes = list_descendants(structure, [container.items[position]])
         origins[key] = {structure.origins[i] for i in indexes & structure.origins.keys()}
         _check_submodules(structure, container.items[position], key)
+        inner_optimizers[key] = _list_inner_optimizers(
+            structure, container.items[position], visible_indexes
+        )
         for table in structure.attributes:
             if table.owner in indexes and nodes[table.owner].kind == "object":
                 _check_attributes(structure, table, key, process_local)
     for key, (container, position) in entries.items():
         if (index := get_node_index(container.items[position])) in structure.origins:
-            if name := find_rebound_parameter(structure, index, initial_objects):
+            if name := find_rebound_parameter(structure, index, initial_objects, keys):
                 raise MismatchError(
                     f"the steps have tied, untied or moved the parameter {name!r} in state key "
                     f"{key!r}, but reshard[{key!r}] gets only a state_dict. If the module is equal "
                     "on all ranks, list it in replicated_keys instead, or keep the worker count"
                 )
+            target = initial_objects.get(structure.origins[index])
+            slots[key] = list_parameter_slots(structure, index, target)
             _remove_loaded_attributes(structure, index)
             add_unlisted_buffers(structure, index)
             nodes[index] = Composite("reference", [], [], key)
         else:
             container.items[position], created_keys[index] = None, key
+    rename_parameter_origins(structure, keys, initial_objects)
     _remove_attributes(structure, process_local)
     reset_buffers(structure, process_local, initial_objects)
     kept_indexes = list_descendants(structure, roots)
@@ -84,6 +97,16 @@ def remove_values(
             f"state key {created_keys[index]!r} is in reshard, but another key holds the same "
             "object; write one function for a key that contains both"
         )
+    for key, optimizers in inner_optimizers.items():
+        for path, index in optimizers:
+            if index not in kept_indexes and path not in process_local:
+                raise MismatchError(
+                    f"reshard[{key!r}] gets only a state_dict, which lacks the optimizer's state "
+                    f"in {json.dumps(path, ensure_ascii=False)}. If the module is equal on all "
+                    "ranks, list it in replicated_keys instead. If that attribute may start "
+                    "afresh, add it to process_local. Otherwise keep the worker count"
+                )
+    _check_new_parameters(structure, slots, kept_indexes, initial_objects)
     kept_indexes |= list_descendants(structure, [structure.cursor, structure.global_generators])
     _remove_nodes(structure, previous_indexes - kept_indexes)
     return origins
@@ -99,6 +122,62 @@ def _check_submodules(structure: Structure, value: Value, key: str) -> None:
             f"reshard[{key!r}] gets only a state_dict. If the module is equal on all ranks, list "
             "it in replicated_keys instead. Otherwise keep the worker count"
         )
+
+
+def _list_inner_optimizers(
+    structure: Structure, value: Value, visible_indexes: set[int]
+) -> list[tuple[str, int]]:
+    """Pair each attribute of module `value` with the nodes of the optimizers that it reaches.
+
+    They have tensors in their state, and none is in `visible_indexes`, which the functions get.
+    """
+    nodes: list[Any] = structure.nodes
+    owner = get_node_index(value)
+    if owner not in structure.origins or nodes[owner].kind != "module":
+        return []
+
+    def list_arrays(index: int) -> set[int]:
+        indexes = list_descendants(structure, nodes[index].items[:1], follows_tables=False)
+        return {each for each in indexes if type(nodes[each]) is Array}
+
+    return [
+        (f"state/{join_attribute_path(structure.origins[owner], name)}", index)
+        for name, attribute in list_attributes(structure, owner).items()
+        for index in sorted(list_descendants(structure, [attribute], follows_tables=False))
+        if nodes[index].kind == "optimizer"
+        if (arrays := list_arrays(index)) and arrays.isdisjoint(visible_indexes)
+    ]
+
+
+def _check_new_parameters(
+    structure: Structure,
+    slots: dict[str, list[tuple[int, Any]]],
+    kept_indexes: set[int],
+    initial_objects: dict[str, Any],
+) -> None:
+    """A parameter that a step has created is loaded into the initial one at its position.
+
+    That is exact only if the step has replaced that one by it in all of its holders.
+
+    Args:
+        slots: By key in `reshard`, the result of `list_parameter_slots`.
+        kept_indexes: The nodes that the restore builds, into their initial objects or new ones.
+    """
+    origins = structure.origins
+    new_slots = [(key, *slot) for key in slots for slot in slots[key] if slot[0] not in origins]
+    if not new_slots:
+        return
+    pairs = {(index, id(parameter)) for each in slots.values() for index, parameter in each}
+    pairs |= {(index, id(initial_objects.get(origins.get(index, "")))) for index in kept_indexes}
+    target_counts, node_counts = (Counter(column) for column in zip(*pairs, strict=True))
+    for key, index, parameter in new_slots:
+        if target_counts[index] > 1 or node_counts[id(parameter)] > 1:
+            raise MismatchError(
+                f"the steps have replaced a parameter in state key {key!r}, and an optimizer or "
+                f"another key holds the old or the new one, but reshard[{key!r}] gets only a "
+                "state_dict. If these keys are equal on all ranks, list them in replicated_keys "
+                "instead. Otherwise keep the worker count"
+            )
 
 
 def _check_attributes(

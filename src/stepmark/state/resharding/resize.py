@@ -23,6 +23,11 @@ from stepmark.state.resharding.generators import (
 )
 from stepmark.state.resharding.module_flags import ModuleFlags
 from stepmark.state.resharding.old_values import OldValues
+from stepmark.state.resharding.optimizer_bindings import (
+    check_bindings,
+    list_initial_bindings,
+    list_saved_bindings,
+)
 from stepmark.state.resharding.parts import OldParts, OldSnapshot
 from stepmark.state.resharding.rank_values import assign_value, find_live_entry, remove_values
 from stepmark.state.resharding.request import ResizeContext
@@ -56,6 +61,7 @@ class Resize:
         self._pairings: dict[int, tuple[OldSnapshot, Pairing]] = {}
         self._module_flags: dict[int, ModuleFlags] = {}
         report: dict[str, Any] = {"generators": digest_generators(get_global_states())}
+        report["bindings"] = list_initial_bindings(self._functions, origins.objects)
         try:
             self._plan_snapshot()
             old_ranks = range(context.rank, parts.rank_count, context.world_size)
@@ -75,6 +81,8 @@ class Resize:
                 self._old_generators, self._new_generators, self._seed_functions
             )
         )
+        bindings = ([each["bindings"] for each in ranks] for ranks in (summaries, reports))
+        self._raise_refusal(check_bindings(*bindings))
         self.cursors: list[object] = [summary["cursor"] for summary in summaries]
         self.resharded_keys = list(self._kept_origins)
         kinds = (item for summary in summaries for item in summary["gradient_kinds"].items())
@@ -102,6 +110,8 @@ class Resize:
         structure = self._template.structure
         origins = structure.origins.items()
         restored = {o for index, o in origins if structure.nodes[index].kind != "reference"}
+        objects = self._origins.objects  # An object may have another first key path here.
+        restored |= {self._origins.find_path(objects[o]) or o for o in restored if o in objects}
         for key, kept_origins in self._kept_origins.items():
             container, entry_key = find_live_entry(state, key)
             self._module_flags[0].apply_to(key, container[entry_key])
@@ -156,18 +166,22 @@ class Resize:
             "differing_modes": self._module_flags[0].compare_with(self._module_flags[rank]),
             "mapped_writes": structure.mapped_writes,
             "missing_gradients": structure.missing_gradients,
-            "gradient_kinds": self._classify_gradients(snapshot),
+            **self._describe_removed_values(snapshot),
         }
 
-    def _classify_gradients(self, edited: OldSnapshot) -> dict[str, int]:
+    def _describe_removed_values(self, edited: OldSnapshot) -> dict[str, Any]:
         """Cover the nodes that `remove_values` has replaced in `edited`."""
         if not self._functions or "torch" not in sys.modules:
-            return {}
+            return {"gradient_kinds": {}, "bindings": {}}
         from stepmark.state.resharding.gradients import classify_gradients
 
         snapshot = self._open_snapshot(edited.rank)
         pairs = enumerate(zip(snapshot.structure.nodes, edited.structure.nodes, strict=False))
-        return classify_gradients(snapshot, [i for i, (a, b) in pairs if a.kind != b.kind])
+        kinds = classify_gradients(snapshot, [i for i, (a, b) in pairs if a.kind != b.kind])
+        bindings = list_saved_bindings(
+            snapshot.structure, edited.structure, self._functions, self._origins.objects
+        )
+        return {"gradient_kinds": kinds, "bindings": bindings}
 
     def _remove_values(self, snapshot: OldSnapshot) -> dict[str, set[str]]:
         self._module_flags[snapshot.rank] = ModuleFlags(snapshot, self._functions)

@@ -305,30 +305,141 @@ def test_module_in_reshard_is_refused_if_steps_have_rebound_its_parameters(chang
     resize_ranks(parts, 1, create_tied_state, replicated_keys=["model"])
 
 
+def create_optimized_state(*_):
+    state = create_tied_state()
+    return state | {"optimizer": torch.optim.SGD(state["model"].parameters())}
+
+
+def resize_with_new_layer(optimizer_index, resharded_keys, replicated_keys=()):
+    """The optimizer gets the new weight at `optimizer_index`. With None, it keeps the old one."""
+
+    def replace_layer(state, *_):
+        state["model"][0] = nn.PReLU(init=0)
+        nn.init.constant_(state["model"][0].weight, 7)
+        if optimizer_index is not None:
+            parameters = state["optimizer"].param_groups[0]["params"]
+            del parameters[0]
+            parameters.insert(optimizer_index, state["model"][0].weight)
+
+    [state] = resize_ranks(
+        save_ranks(2, create_optimized_state, replace_layer),
+        1,
+        create_optimized_state,
+        create_functions=lambda *_: dict.fromkeys(resharded_keys, lambda old: old[0]),
+        replicated_keys=replicated_keys,
+    )
+    weight = state["model"][0].weight
+    assert weight.item() == 7
+    return [parameter is weight for parameter in state["optimizer"].param_groups[0]["params"]]
+
+
+def test_module_in_reshard_may_have_a_new_parameter():
+    assert resize_with_new_layer(0, ["model", "optimizer"]) == [True, False, False]
+    assert resize_with_new_layer(None, [], ["model", "optimizer"]) == [False] * 3
+
+
 @pytest.mark.parametrize(
-    "is_optimizer_updated",
+    ("optimizer_index", "resharded_keys", "replicated_keys"),
     [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="reshard_loses_rebound_parameters"
-            ),
-        ),
+        (None, ["model", "optimizer"], []),
+        (2, ["model", "optimizer"], []),
+        (None, ["model"], ["optimizer"]),
+        (0, ["model"], ["optimizer"]),
+        (0, ["optimizer"], ["model"]),
     ],
 )
-def test_module_in_reshard_may_have_a_new_parameter(is_optimizer_updated):
+def test_new_parameter_is_refused_if_the_optimizer_would_get_another(
+    optimizer_index, resharded_keys, replicated_keys
+):
+    with pytest.raises(MismatchError, match="have replaced a parameter in state key"):
+        resize_with_new_layer(optimizer_index, resharded_keys, replicated_keys)
+
+
+def create_partitioned_state(rank, world_size):
+    model = nn.Sequential(*(nn.PReLU() for _ in range(6)))
+    parameters = list(model.parameters())[rank::world_size][:2]
+    return {"optimizer": torch.optim.SGD(parameters), "model": model}
+
+
+def copy_both(*_):
+    return dict.fromkeys(["model", "optimizer"], lambda old: old[0])
+
+
+@pytest.mark.parametrize(("old_count", "new_count"), [(2, 1), (2, 3), (1, 2)])
+def test_optimizer_in_reshard_may_have_the_parameters_of_its_rank(old_count, new_count):
+    parts = save_ranks(old_count, create_partitioned_state, lambda *_: None)
+    resize_ranks(parts, new_count, create_partitioned_state, create_functions=copy_both)
+
+
+@pytest.mark.parametrize(("old_count", "new_count"), [(2, 1), (2, 3), (1, 2), (3, 2)])
+def test_copied_model_keeps_its_parameters_after_an_optimizer_of_the_rank(old_count, new_count):
+    def fill_weights(state, *_):
+        for index, layer in enumerate(state["model"]):
+            nn.init.constant_(layer.weight, index).grad = torch.tensor([float(index)])
+
+    def check_rank(state, rank, world_size):
+        weights = [layer.weight for layer in state["model"]]
+        assert [(w.item(), w.grad.item()) for w in weights] == [(i, i) for i in range(6)]
+        parameters = state["optimizer"].param_groups[0]["params"]
+        assert list(map(id, parameters)) == list(map(id, weights[rank::world_size][:2]))
+
+    resize_ranks(
+        save_ranks(old_count, create_partitioned_state, fill_weights),
+        new_count,
+        create_partitioned_state,
+        create_functions=lambda *_: {"optimizer": lambda old: old[0]},
+        replicated_keys=["model"],
+        read_result=check_rank,
+    )
+
+
+def select_other_parameters(state, *_):
+    state["optimizer"].param_groups[0]["params"] = list(state["model"].parameters())[2:4]
+
+
+@pytest.mark.parametrize(
+    "change_state", [select_other_parameters, lambda state, *_: exchange_layers(state["model"])]
+)
+def test_optimizer_in_reshard_is_refused_if_steps_have_given_it_other_parameters(change_state):
     def create_state(*_):
-        state = create_tied_state()
-        return state | {"optimizer": torch.optim.SGD(state["model"].parameters())}
+        return create_partitioned_state(0, 1)
 
-    def replace_weight(state, *_):
-        state["model"][0].weight = nn.Parameter(torch.tensor([7.0]))
-        if is_optimizer_updated:
-            state["optimizer"].param_groups[0]["params"][0] = state["model"][0].weight
+    parts = save_ranks(2, create_state, change_state)
+    with pytest.raises(MismatchError, match=r"where the new ranks have 'model/0\.weight'"):
+        resize_ranks(parts, 3, create_state, create_functions=copy_both)
+    resize_ranks(parts, 3, create_state, replicated_keys=["model", "optimizer"])
 
-    functions = dict.fromkeys(["model", "optimizer"], lambda old: old[0])
-    parts = save_ranks(2, create_state, replace_weight)
-    [state] = resize_ranks(parts, 1, create_state, create_functions=lambda *_: functions)
-    assert (weight := state["model"][0].weight).item() == 7
-    assert (state["optimizer"].param_groups[0]["params"][0] is weight) == is_optimizer_updated
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="reshard_loses_optimizer_bindings"
+)
+def test_optimizer_of_the_rank_is_refused_if_steps_have_given_it_other_parameters():
+    parts = save_ranks(2, create_partitioned_state, select_other_parameters)
+    with pytest.raises(MismatchError):
+        resize_ranks(parts, 3, create_partitioned_state, create_functions=copy_both)
+
+
+@pytest.mark.parametrize("has_own_key", [False, True])
+def test_optimizer_in_an_attribute_of_a_module_in_reshard_is_named(has_own_key):
+    def create_state(*_):
+        model = nn.PReLU()
+        model.optimizer = torch.optim.SGD(model.parameters(), momentum=0.5)
+        return {"model": model} | ({"optimizer": model.optimizer} if has_own_key else {})
+
+    def run_step(state, *_):
+        state["model"](-torch.ones(1)).backward()
+        state["model"].optimizer.step()
+        state["model"].zero_grad()
+
+    def count_buffers(**options):
+        [state] = resize_ranks(parts, 1, create_state, **options)
+        return len(state["model"].optimizer.state)
+
+    parts, path = save_ranks(2, create_state, run_step), "state/model<attributes>/optimizer"
+    if has_own_key:
+        assert count_buffers(create_functions=copy_both) == 1
+        return
+    with pytest.raises(MismatchError, match=f'optimizer\'s state in "{path}"'):
+        count_buffers(create_functions=copy_first)
+    assert count_buffers(create_functions=copy_first, process_local=[path]) == 0
+    assert count_buffers(replicated_keys=["model"]) == 1
