@@ -384,7 +384,9 @@ class LoopState:
         self._origins.forget_unreachable(graph)
         # A tensor whose last hook was removed has no description.
         # A module that has become another's submodule is an instance, whose fields have its hooks.
-        paths = [p for i, p in structure.origins.items() if structure.nodes[i].kind != "instance"]
+        # A reference stands for an object that another node saves, or that no step has changed.
+        nodes, kinds = structure.nodes, ("instance", "reference")
+        paths = [path for i, path in structure.origins.items() if nodes[i].kind not in kinds]
         current = {path: "" for path in (*paths, *owners) if path in initial}
         current |= describe_callables(callables)
         structure.callables = {path: d for path, d in current.items() if d != initial.get(path)}

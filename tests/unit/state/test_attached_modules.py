@@ -227,3 +227,54 @@ def test_snapshot_reads_the_state_twice_however_many_modules_attach_one():
     calls.clear()
     loop_state.capture_snapshot(None)
     assert len(calls) == 2
+
+
+class Holder:
+    def __init__(self, module):
+        self.module = module
+
+    def state_dict(self):
+        return self.module.state_dict()
+
+    def load_state_dict(self, state_dict):
+        self.module.load_state_dict(state_dict)
+
+
+def append_layer(state):
+    state["model"].append(Scale(0.125))
+
+
+def tie_held_layer(state):
+    state["other"][0] = state["model"][0]
+
+
+def move_held_layer(state):
+    state["other"].append(state["model"].pop(0))
+    state["model"].append(Scale(0.125))
+
+
+def rebind_held_layer(state):
+    state["holder"].module = state["other"][0]
+
+
+def run_holder_job(worker, change_state, is_holder_first):
+    model, other = nn.Sequential(Scale(0.5)), nn.Sequential(Scale(1.5))
+    state = {"holder": Holder(model[0]), "model": model, "other": other}
+    state = state if is_holder_first else dict(reversed(state.items()))
+    for step in worker.steps(state):
+        if step == 1:
+            change_state(state)
+        model[0].weight.data += other(torch.ones(())).detach()
+    return model(torch.ones(())).item(), state["holder"].module(torch.ones(())).item()
+
+
+@pytest.mark.parametrize("is_holder_first", [True, False])
+@pytest.mark.parametrize("change_state", [append_layer, tie_held_layer, move_held_layer])
+def test_object_may_hold_a_submodule_in_an_attribute(change_state, is_holder_first, capsys):
+    check_job(run_holder_job, change_state, is_holder_first, step_count=3)
+    assert "warning" not in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="object_loads_into_earlier_module")
+def test_step_may_rebind_the_module_of_an_object():
+    check_job(run_holder_job, rebind_held_layer, False, step_count=3)

@@ -95,7 +95,9 @@ class Graph:
         self._owner_packages: set[str] = set()
         # By id of their root, the names of the submodules that its table omits.
         self.added_names: dict[int, set[str]] = {}
-        # By id of such a submodule, its fields, and then the reference to its node.
+        # By id of their root, the ids of those whose attributes only another root's table saves.
+        self._attached_ids: dict[int, set[int]] = {}
+        # By id of an added submodule, its fields, and then the reference to its node.
         self._added_fields: dict[int, Fields] = {}
         self._added_references: dict[int, tuple[int]] = {}
         # By id of an unfinished object, the "cycle" nodes that await its index.
@@ -143,7 +145,13 @@ class Graph:
     def list_state_ids(self) -> set[int]:
         """Return the ids of the mutable objects that are saved apart from any attribute."""
         ids = {i for i, (index,) in self.references.items() if index < self.attributes_start}
-        return ids.union(*(map(id, o.members.values()) for o in self.owners if id(o.root) in ids))
+        return ids.union(
+            *(
+                set(map(id, owner.members.values())) - self._attached_ids.get(id(owner.root), set())
+                for owner in self.owners
+                if id(owner.root) in ids
+            )
+        )
 
     def iterate_owners(self) -> Iterator[Owner]:
         """Yield each owner that needs a table. Adding one may add further owners."""
@@ -582,6 +590,8 @@ class Graph:
         if node.kind == "module" and not self._is_target:
             node.items.append(self._add_value(owner.describe_export()))
             if changes:
+                omitted_ids = {i for i, n in changes.names.items() if n.startswith(ADDED_PREFIX)}
+                self._attached_ids[id(value)] = omitted_ids - set(map(id, changes.added))
                 node.items += self._add_changed_children(owner, changes.added, changes.children)
 
     def _describe_state_dict_object(self, value: Any) -> Composite:
