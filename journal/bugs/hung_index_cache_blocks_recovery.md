@@ -12,6 +12,8 @@ A slow rank could also move to a spare with a hung disk, which the simulator sho
 **Fix.** Spares that no other rank needs take the ranks of machines with a `disk_error`. Evicted, quarantined and extra agents do not. No rank moves to such a machine for speed.
 The script's recovery and next commit took 7 s, **measured** once.
 
+That fix was [incomplete after an exception](displaced_rank_gets_hung_disk.md).
+
 **Cost.** One download for each such rank, also in a job without a file dataset.
 
 **Not tried.** A timeout for the reads would cover the open cases. But after a short stall of a shared file system, all ranks would then scan the whole dataset again.

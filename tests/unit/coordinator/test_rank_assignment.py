@@ -129,3 +129,15 @@ def test_rank_leaves_a_faulty_disk_only_for_an_unneeded_healthy_spare(
     reports = [replace(r, info=replace(r.info, machine=f"m{r.info.process_id}")) for r in reports]
     health = MachineHealth(faulty_disks=faulty_disks)
     assert assign_ranks(2, reports, None, evicted, (), health=health) == expected
+
+
+@pytest.mark.parametrize(
+    ("displaced_ranks", "broken_links"), [({1: "m1"}, ()), ({}, [frozenset((1, 2))])]
+)
+def test_vacated_faulty_disk_gets_no_other_rank_while_a_spare_is_left(
+    displaced_ranks, broken_links
+):
+    reports = [create_report(key, last_rank=rank) for key, rank in enumerate([0, 1, None, None])]
+    reports = [replace(r, info=replace(r.info, machine=f"m{r.info.process_id}")) for r in reports]
+    health = MachineHealth(displaced_ranks=displaced_ranks, faulty_disks=("m0",))
+    assert assign_ranks(2, reports, None, (), broken_links, health=health) == [2, 3]

@@ -197,6 +197,9 @@ def _vacate_faulty_disks(
     )
     for rank, target in zip(ranks, targets, strict=False):
         order[rank], order[target] = order[target], order[rank]
+    # A displaced rank, or one with a broken link, takes the first spare.
+    spares = order[world_size:]
+    order[world_size:] = sorted(spares, key=lambda key: machines[key] in health.faulty_disks)
 
 
 def _reorder_for_links(
