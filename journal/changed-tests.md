@@ -1101,3 +1101,14 @@ That model [undid the expiry without clocks](bugs/last_copy_waits_after_crash.md
 `test_resume_does_not_wait_for_the_old_heartbeat_of_a_crashed_launch` replaces `test_resume_replaces_the_heartbeat_of_a_crashed_launch`. It also requires the replaced file, and forbids any wait.
 
 The expected failure of `test_module_in_reshard_may_have_a_new_parameter` required an exact resize. `test_new_parameter_is_refused_if_the_optimizer_would_get_another` requires [a refusal](bugs/reshard_loses_rebound_parameters.md) instead, and the exact case remains.
+
+## Second reading of the interrupted update and the replay of moves
+
+A model that wrote neither change read them.
+
+| Test | Verdict |
+|---|---|
+| `test_job_continues_after_a_stop_inside_an_update` | Stricter. Its stop, seed and comparison of weights are unchanged. It failed without the clone, without the sharing of cloned tensors, without `zero_grad`, and with a stored `BatchEncoding`. The launch from the archive may read the earlier `result` file, so it proves only exit code 0, which that bug changes. |
+| `tests/unit/coordinator/move_replay.py` | As strict. Its stand-in for the registry only gained empty `storage` and `witnesses`, so no spare is excluded. No trace, seed or limit has changed. |
+
+That model moved the setup of `test_advised_rollback_resumes_to_the_same_output`, and of the test of a shadowing dependency, into functions. Their options and assertions are unchanged.

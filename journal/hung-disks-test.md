@@ -20,7 +20,7 @@ The wait for a displaced disk was only read.
 
 ## Leads
 
-- The simulator's `can_lose_fragments` uses an object's first holders, because a replacement does not update `checker.stored`. In seed 404045 it counted a former holder's file, and allowed the wipe of three holders of a 2+2 code before any repair.
+- The simulator's `can_lose_fragments` uses an object's first holders, because a replacement does not update `checker.stored`. In seed 404045 it counted a former holder's file, and allowed the wipe of three holders of a 2+2 code before any repair. Another tester has [confirmed that](small-fixes-test.md#seed-404045).
 - A rank with an uplink of 2 Mbit/s aborted a checkpoint during a notice, and named its fast targets as `timed out`. In seed 404107, reads from slow holders timed out too.
 - With all disks hung, an abort said `fewer than 3 storage nodes accept fragments:` and named none.
 - Not tried: racks at 32 machines, disks that hang below the file system, and more than 34 machines.

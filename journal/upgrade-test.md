@@ -28,7 +28,7 @@ The timeout of `rollback` was only read.
 
 All are by reading.
 
-- A `rollback` past a lost manifest writes no note to the archive.
+- A `rollback` past a lost manifest wrote no note to the archive. That is [fixed](bugs/lost_manifest_rollback_has_no_note.md).
 - SIGTERM during a reader's first request for a lease skips its release, which delays the nodes' exit by up to 30 s.
 - SIGTERM to `logs --copy-to` of a local run leaves its claim, so the next copy waits 15 s.
 - If Slurm's first node and another have both just failed, a failed job still keeps its nodes.
