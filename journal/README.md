@@ -195,6 +195,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [input-fixes-test.md](input-fixes-test.md) | The last fixes of loaders, the Trainer and indirect libraries |
 | [state-fixes-test.md](state-fixes-test.md) | The last fixes of shared submodules, hooks and optimizer wrappers |
 | [small-fixes-test.md](small-fixes-test.md) | The last small fixes, a rollback past a lost manifest, and simulator seed 404045 |
+| [resize-fixes-test.md](resize-fixes-test.md) | The last fixes of resizes, and optimizers in `reshard` |
 | [archive-fixes-test.md](archive-fixes-test.md) | The last fixes of archive heartbeats, moved directories and the retained format |
 | [voters-test.md](voters-test.md) | The votes of serving machines, the wait for a displaced disk, and recoveries after a delay |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |

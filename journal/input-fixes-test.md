@@ -19,5 +19,4 @@ It found two bugs, both in the continuation of a Trainer: [changed batches](bugs
 
 ## Leads
 
-- By reading, a resize that merges ranks with different versions of an indirect library fails on every machine without `--allow-change dependencies`.
 - By reading, a trial restore is a recovery, so it fails a job whose indirect library was upgraded after its start.

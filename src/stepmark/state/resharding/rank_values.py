@@ -10,6 +10,7 @@ import numpy as np
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import CONTAINERS, CUSTOM_FACTORY, MAPPINGS
+from stepmark.state.digests import compute_state_digests
 from stepmark.state.memory.ranges import copy_elements, describe_array, get_address
 from stepmark.state.resharding.module_nodes import (
     add_unlisted_buffers,
@@ -21,7 +22,7 @@ from stepmark.state.resharding.module_nodes import (
     reset_buffers,
 )
 from stepmark.state.resharding.old_values import find_entry
-from stepmark.state.resharding.parts import list_descendants
+from stepmark.state.resharding.parts import OldSnapshot, list_descendants
 from stepmark.state.snapshot.builder import Builder, match_targets
 from stepmark.state.snapshot.capture import Capture
 from stepmark.state.snapshot.format import (
@@ -45,7 +46,7 @@ from stepmark.state.snapshot.paths import (
 
 
 def remove_values(
-    structure: Structure,
+    snapshot: OldSnapshot,
     keys: Collection[str],
     process_local: Collection[str],
     initial_objects: dict[str, Any],
@@ -57,19 +58,18 @@ def remove_values(
     Returns:
         For each of `keys` that the state has, the origins of the initial objects in its value.
     """
+    structure = snapshot.structure
     nodes, roots = structure.nodes, [structure.state]
     previous_indexes = list_descendants(structure, roots)
     entries = {key: entry for key in keys if (entry := find_entry(structure, key))}
-    origins, created_keys, slots, inner_optimizers = {}, {}, {}, {}
+    origins, created_keys, slots, attribute_arrays = {}, {}, {}, {}
     values = [container.items[position] for container, position in entries.values()]
     visible_indexes = list_descendants(structure, values, follows_tables=False)
     for key, (container, position) in entries.items():
         indexes = list_descendants(structure, [container.items[position]])
         origins[key] = {structure.origins[i] for i in indexes & structure.origins.keys()}
         _check_submodules(structure, container.items[position], key)
-        inner_optimizers[key] = _list_inner_optimizers(
-            structure, container.items[position], visible_indexes
-        )
+        attribute_arrays[key] = _list_attribute_arrays(structure, container.items[position])
         for table in structure.attributes:
             if table.owner in indexes and nodes[table.owner].kind == "object":
                 _check_attributes(structure, table, key, process_local)
@@ -97,11 +97,12 @@ def remove_values(
             f"state key {created_keys[index]!r} is in reshard, but another key holds the same "
             "object; write one function for a key that contains both"
         )
-    for key, optimizers in inner_optimizers.items():
-        for path, index in optimizers:
-            if index not in kept_indexes and path not in process_local:
+    for key, arrays in attribute_arrays.items():
+        for path, index in arrays:
+            is_covered = index in kept_indexes or index in visible_indexes or path in process_local
+            if not (is_covered or _has_initial_value(snapshot, index, initial_objects)):
                 raise MismatchError(
-                    f"reshard[{key!r}] gets only a state_dict, which lacks the optimizer's state "
+                    f"reshard[{key!r}] gets only a state_dict, which lacks tensors "
                     f"in {json.dumps(path, ensure_ascii=False)}. If the module is equal on all "
                     "ranks, list it in replicated_keys instead. If that attribute may start "
                     "afresh, add it to process_local. Otherwise keep the worker count"
@@ -124,29 +125,33 @@ def _check_submodules(structure: Structure, value: Value, key: str) -> None:
         )
 
 
-def _list_inner_optimizers(
-    structure: Structure, value: Value, visible_indexes: set[int]
-) -> list[tuple[str, int]]:
-    """Pair each attribute of module `value` with the nodes of the optimizers that it reaches.
+def _list_attribute_arrays(structure: Structure, value: Value) -> list[tuple[str, int]]:
+    """Pair the path of each attribute of module `value` with each array node that it reaches.
 
-    They have tensors in their state, and none is in `visible_indexes`, which the functions get.
+    It omits DDP's own records, and the attributes whose name is a key of the `state_dict`.
     """
     nodes: list[Any] = structure.nodes
     owner = get_node_index(value)
     if owner not in structure.origins or nodes[owner].kind != "module":
         return []
-
-    def list_arrays(index: int) -> set[int]:
-        indexes = list_descendants(structure, nodes[index].items[:1], follows_tables=False)
-        return {each for each in indexes if type(nodes[each]) is Array}
-
+    loaded_names = list_entries(structure, nodes[owner].items[0])
     return [
         (f"state/{join_attribute_path(structure.origins[owner], name)}", index)
         for name, attribute in list_attributes(structure, owner).items()
-        for index in sorted(list_descendants(structure, [attribute], follows_tables=False))
-        if nodes[index].kind == "optimizer"
-        if (arrays := list_arrays(index)) and arrays.isdisjoint(visible_indexes)
+        if name not in loaded_names and "<" not in name
+        for index in list_descendants(structure, [attribute], follows_tables=False)
+        if type(nodes[index]) is Array
     ]
+
+
+def _has_initial_value(snapshot: OldSnapshot, index: int, initial_objects: dict[str, Any]) -> bool:
+    if (origin := snapshot.structure.origins.get(index, "")) not in initial_objects:
+        return False
+    saved = snapshot.read_value((index,))
+    try:
+        return compute_state_digests([saved]) == compute_state_digests([initial_objects[origin]])
+    except UsageError:  # The initial tensor has a gradient function.
+        return False
 
 
 def _check_new_parameters(

@@ -186,7 +186,7 @@ class Resize:
     def _remove_values(self, snapshot: OldSnapshot) -> dict[str, set[str]]:
         self._module_flags[snapshot.rank] = ModuleFlags(snapshot, self._functions)
         objects = self._origins.objects
-        return remove_values(snapshot.structure, self._functions, self._process_local, objects)
+        return remove_values(snapshot, self._functions, self._process_local, objects)
 
     def _open_snapshot(self, rank: int) -> OldSnapshot:
         return OldSnapshot(self._parts, rank, self._context.check_structure)

@@ -439,7 +439,36 @@ def test_optimizer_in_an_attribute_of_a_module_in_reshard_is_named(has_own_key):
     if has_own_key:
         assert count_buffers(create_functions=copy_both) == 1
         return
-    with pytest.raises(MismatchError, match=f'optimizer\'s state in "{path}"'):
+    with pytest.raises(MismatchError, match=f'lacks tensors in "{path}"'):
         count_buffers(create_functions=copy_first)
     assert count_buffers(create_functions=copy_first, process_local=[path]) == 0
     assert count_buffers(replicated_keys=["model"]) == 1
+
+
+def create_averaged_state(*_):
+    model = nn.PReLU()
+    model.averages = [(model.weight, torch.zeros(1))]
+    model.optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+    return {"model": model}
+
+
+def test_tensor_beside_a_parameter_in_an_attribute_is_named_if_steps_have_changed_it():
+    def resize_model(change_model):
+        parts = save_ranks(2, create_averaged_state, lambda state, *_: change_model(state["model"]))
+        resize_ranks(parts, 1, create_averaged_state, create_functions=copy_first)
+
+    resize_model(lambda model: nn.init.ones_(model.weight))
+    with pytest.raises(MismatchError, match='lacks tensors in "state/model<attributes>/averages"'):
+        resize_model(lambda model: model.averages[0][1].add_(1))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="reshard_resets_inner_optimizer"
+)
+def test_number_beside_a_parameter_in_an_attribute_is_named():
+    def halve_rate(state, *_):
+        state["model"].optimizer.param_groups[0]["lr"] /= 2
+
+    parts = save_ranks(2, create_averaged_state, halve_rate)
+    with pytest.raises(MismatchError):
+        resize_ranks(parts, 1, create_averaged_state, create_functions=copy_first)
