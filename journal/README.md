@@ -168,7 +168,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [projection-check.md](projection-check.md) | The projection against runs with 200 random faults, beside 0.4.0 |
 | [two-level-validation.md](two-level-validation.md) | The two-level projection against a long run |
 | [release-timings.md](release-timings.md) | 0.5.0 against 0.4.0 and the baseline on one machine |
-| [release-0.6.0-timings.md](release-0.6.0-timings.md) | 0.6.0 beside 0.5.0 |
+| [bug-round-timings.md](bug-round-timings.md) | 0.6.0 beside 0.5.0 |
 | [earlier-measurements.md](earlier-measurements.md) | Figures of earlier code, with the runs on 512 workers |
 
 ## Tests and reviews

@@ -1,7 +1,7 @@
 # 0.6.0 beside 0.5.0
 
 Measured with `stepmark bench --fault kill --cores-per-worker 2` (8 workers of 400 MB) on an otherwise idle machine of 32 cores, in three alternating runs.
-Every output was right. Later commits of the release change no code of a step or an upload without faults.
+Every output was right.
 
 | | 0.5.0 (2a6fd8bf) | 7959d5e2 |
 |---|---|---|
