@@ -18,7 +18,7 @@ shows no status, so `test_launcher_that_shows_no_further_status_stops_the_renewa
 
 ## Leads
 
-- If a job's archive was deleted and the job has since run without one, each `rollback` exits 75, and 0.5.0 exits 0. The record cannot tell that from an absent mount. This was run, and left.
+- If a job's archive was deleted and the job has since run without one, each `rollback` exits 75, and 0.5.0 exits 0. The record cannot tell that from an absent mount. This was run, and [fixed later](bugs/rollback_fails_without_archive.md).
 
 The others come from reading:
 

@@ -1112,3 +1112,7 @@ A model that wrote neither change read them.
 | `tests/unit/coordinator/move_replay.py` | As strict. Its stand-in for the registry only gained empty `storage` and `witnesses`, so no spare is excluded. No trace, seed or limit has changed. |
 
 That model moved the setup of `test_advised_rollback_resumes_to_the_same_output`, and of the test of a shadowing dependency, into functions. Their options and assertions are unchanged.
+
+## A rollback without its archive
+
+`roll_back_without_archive` renamed the archive, which now [counts as a deletion](bugs/rollback_fails_without_archive.md). It also leaves an empty directory, as an absent mount does. Its two tests keep their assertions.

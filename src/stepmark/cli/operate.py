@@ -17,8 +17,8 @@ from stepmark.cli.display import escape_controls, format_status_line
 from stepmark.cli.options import create_positive_option, open_job, use_options
 from stepmark.disk_thread import DiskThread
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.parts.archive import Archive, format_rollback_note
-from stepmark.parts.external_directory import open_external_directory
+from stepmark.parts.archive import RECORD_NAME, Archive, format_rollback_note, list_copy_ids
+from stepmark.parts.external_directory import may_be_unmounted, open_external_directory
 from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.drains import find_shortages
@@ -210,6 +210,14 @@ def _note_rollback(record: ControlRecord, timeout: float) -> int | None:
     def write_note() -> None:
         nonlocal archived_step
         archive = Archive(open_external_directory(url, max_retries=2))
+        has_record = list_copy_ids(archive.directory.list_sizes(), RECORD_NAME)
+        if not has_record and record.archive.published_sequence and not may_be_unmounted(url):
+            message = (
+                f"warning: {url} holds no archive, so the rollback is not noted there. If the "
+                "archive is elsewhere, pass --from-step with --from-archive"
+            )
+            print(escape_controls(message), file=sys.stderr)
+            return
         archived = archive.read_newest_record()
         if archived.job_id == record.job_id and record.archive.is_descendant_of(archived.archive):
             archive.directory.write(format_rollback_note(record), b"\n")

@@ -77,6 +77,20 @@ def is_local_path(url: str) -> bool:
     return "://" not in url or bool(_LOCAL_PREFIX.match(url))
 
 
+def may_be_unmounted(url: str) -> bool:
+    """Whether an absent file system could explain that url has no files. Raises OSError.
+
+    It leaves an empty mount point, or in a container a missing top-level directory.
+    """
+    if not is_local_path(url):
+        return False
+    root = _LocalDirectory(url)._root
+    directory = root if root.exists() else root.parent
+    if not directory.exists() or directory == directory.parent:
+        return True
+    return not any(directory.iterdir())
+
+
 def normalize_url(url: str) -> str:
     return url.rstrip("/") if "://" in url else str(Path(url).expanduser().absolute())
 

@@ -256,6 +256,7 @@ def roll_back_without_archive(directory):
     step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
     run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
     moved = (directory / "archive").rename(directory / "unreachable")
+    (directory / "archive").mkdir()  # The mount point of an absent file system.
     result = run_command(*(command := ("rollback", "--dir", "run", "--step", step)), check=False)
     moved.rename(directory / "archive")
     return command, result
@@ -266,6 +267,21 @@ def test_rollback_succeeds_only_once_the_archive_shows_it(directory):
     assert result.returncode == 75 and b"Repeat this command" in result.stderr
     run_command(*command)
     assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
+
+
+EMPTY_DIRECTORY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="rollback_fails_without_archive"
+)
+
+
+@pytest.mark.parametrize("url", ["archive", pytest.param("parent/archive", marks=EMPTY_DIRECTORY)])
+def test_rollback_succeeds_if_the_archive_was_deleted(directory, url):
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    run_command(*f"{RUN} 1 --dir run --archive {url} {ARGUMENTS}".split())
+    shutil.rmtree(directory / url)
+    result = run_command("rollback", "--dir", "run", "--step", step, check=False)
+    assert result.returncode == 0 and b"holds no archive" in result.stderr
+    assert not (directory / url).exists()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="import_resumes_discarded_history")

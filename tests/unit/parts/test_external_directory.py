@@ -6,7 +6,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from stepmark.errors import UsageError
 from stepmark.export.destination import open_destination
-from stepmark.parts.external_directory import open_external_directory
+from stepmark.parts.external_directory import may_be_unmounted, open_external_directory
 
 
 class LimitedFileSystem(LocalFileSystem):
@@ -107,3 +107,14 @@ def test_local_path_may_contain_two_colons(tmp_path, monkeypatch, path):
     monkeypatch.chdir(tmp_path)
     open_destination(path.format(tmp_path), overwrite=False).write("file", b"data")
     assert (tmp_path / path.rpartition("{}/")[2] / "file").read_bytes() == b"data"
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [("deleted", False), (".", False), ("mount", True), ("mount/a", True), ("mount/a/b", True)],
+)
+def test_only_an_empty_or_missing_parent_may_be_unmounted(tmp_path, name, expected):
+    (tmp_path / "mount").mkdir()
+    (link := tmp_path / "link").symlink_to(tmp_path / name)
+    assert may_be_unmounted(str(tmp_path / name)) == may_be_unmounted(f"file://{link}") == expected
+    assert may_be_unmounted(f"/{tmp_path.name}") and not may_be_unmounted("s3://bucket/archive")
