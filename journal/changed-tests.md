@@ -1116,3 +1116,17 @@ That model moved the setup of `test_advised_rollback_resumes_to_the_same_output`
 ## A rollback without its archive
 
 `roll_back_without_archive` renamed the archive, which now [counts as a deletion](bugs/rollback_fails_without_archive.md). It also leaves an empty directory, as an absent mount does. Its two tests keep their assertions.
+
+## Second reading of the last fixes to the state and to resizes
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+|---|---|
+| `test_use_of_an_unsaved_attribute_names_it` | As strict. `zlib.crc32` is an unsaved builtin function, and its call must raise the same error. |
+| `test_module_in_reshard_may_have_a_new_parameter`, and the refusal that replaced its expected failure | Weaker in one respect: the step replaced the whole layer, so no case replaced only a parameter. **Added:** `keeps_layer` runs every case both ways. The refusal still excludes the wrong result. |
+| `test_optimizer_in_an_attribute_of_a_module_in_reshard_is_named` | As strict. It matches the new wording, with the same path. |
+| `test_dependency_that_shadows_an_installed_one_is_compared_only_at_its_import` | As strict. Its three files only moved into a function. |
+
+The fixes of held submodules and of the `while` loop only added tests.
+That model then made `test_snapshot_reads_the_state_twice_however_many_modules_attach_one` require [one call](bugs/changed_submodule_blocks_collective.md) of `state_dict` instead of two. It still allows only one further walk of the state.

@@ -15,6 +15,8 @@ compared, instead of their positions. The final version passed that seed and 300
 
 **Test.** `test_steps_may_share_modules_between_keys`. The job above now gives the bits of an uninterrupted run, also after a resize.
 
+It [blocked a collective](changed_submodule_blocks_collective.md) in a `state_dict`.
+
 **Cost.** While a module has a shared submodule at a new position, each snapshot walks the state's objects once more, without reading arrays. That [adds 20% to 45%](../state-fixes-test.md) to its description.
 Checkpoints that earlier releases took after such a step still restore wrongly, as they lack the layout.
 Which of the two modules a key held was never stored, and the saved parameters cannot tell a shared module from one with tied weights.

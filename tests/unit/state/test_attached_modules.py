@@ -1,10 +1,12 @@
 """Steps attach a module that the state also holds elsewhere, or replace one that it shares."""
 
 import copy
+from unittest import mock
 
 import pytest
 
 from stepmark.errors import MismatchError
+from stepmark.state.snapshot import origins
 from tests.unit.state.helpers import LocalWorker, check_job, track_state
 
 torch = pytest.importorskip("torch")
@@ -225,8 +227,75 @@ def test_snapshot_reads_the_state_twice_however_many_modules_attach_one():
     for model in models:
         model.append(encoder)
     calls.clear()
-    loop_state.capture_snapshot(None)
-    assert len(calls) == 2
+    with mock.patch.object(origins, "Target", wraps=origins.Target) as create_target:
+        loop_state.capture_snapshot(None)
+    assert len(calls) == create_target.call_count == 1
+
+
+def export_module(module):
+    class Exporter:
+        def state_dict(self):
+            return {"module": module}
+
+        def load_state_dict(self, _saved):
+            pass
+
+    return Exporter()
+
+
+@pytest.mark.parametrize(
+    ("change_state", "is_exported"),
+    [
+        (select_head_once, False),
+        (copy_model, False),
+        (share_new_module, False),
+        pytest.param(
+            select_head_once,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="changed_submodule_blocks_collective"
+            ),
+        ),
+    ],
+)
+def test_changed_submodules_add_no_call_of_state_dict(change_state, is_exported, capsys):
+    """It may have a collective, and only some ranks may make the change."""
+
+    class Counter:
+        def state_dict(self):
+            print("state_dict")
+            return {}
+
+        def load_state_dict(self, _saved):
+            pass
+
+    def run_job(worker, change_state):
+        state = create_state(True) | {"counter": Counter()}
+        state |= {"exporter": export_module(nn.Identity())} if is_exported else {}
+        for step in worker.steps(state):
+            change_state(state, step)
+            state["spare"].call_count += 1
+
+    call_counts = []
+    for change in (change_state, lambda *_: None):
+        check_job(run_job, change, step_count=3)
+        call_counts.append(capsys.readouterr().out.count("state_dict"))
+    assert call_counts[0] == call_counts[1] > 0
+
+
+@pytest.mark.parametrize("change_state", [select_head, share_new_module, append_and_extend_heads])
+def test_steps_may_share_a_module_that_only_a_state_dict_returns(change_state):
+    def run_job(worker):
+        state = create_state(True)
+        modules = {"model": state["model"], "heads": state["heads"]}
+        state["heads"] = export_module(state["heads"])
+        for step in worker.steps(state):
+            change_state(modules, step)
+            for module in modules.values():
+                module[0].weight.data += module(torch.ones(())).detach() / 16
+        return [module(torch.ones(())).item() for module in modules.values()]
+
+    check_job(run_job)
 
 
 class Holder:

@@ -3,6 +3,7 @@
 import ctypes
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -188,8 +189,10 @@ def group_regions(graph: Graph) -> list[Region]:
     return regions + overlapping
 
 
-def _add_state(state: object, origins: Origins) -> tuple[Graph, Value]:
+def _add_state(state: object, origins: Origins, caches: list[Any]) -> tuple[Graph, Value]:
+    """`caches` has the `split_objects` of each of the two graphs."""
     graph = origins.create_graph("snapshot")
+    graph.split_objects = caches[0]
     root = graph.add_root("state", state)
     owner_ids = graph.row_owner_ids & graph.copied_row_owner_ids  # A row precedes its array.
     string_arrays = graph.string_arrays  # It keeps the ids of temporary views unique.
@@ -197,19 +200,23 @@ def _add_state(state: object, origins: Origins) -> tuple[Graph, Value]:
     if owner_ids or viewed_arrays:
         graph = origins.create_graph("snapshot")
         graph.row_owner_ids, graph.viewed_arrays = owner_ids, viewed_arrays
-        graph.string_arrays = string_arrays
+        graph.string_arrays, graph.split_objects = string_arrays, caches[1]
         root = graph.add_root("state", state)
     return graph, root
 
 
 def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Graph, Structure]:
     """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
+    # A state_dict may have a collective, so a rank that repeats this must not call it again.
+    caches: list[Any] = [{}, {}]
     for _ in range(2):
-        graph, root = _add_state(state, origins)
+        graph, root = _add_state(state, origins, caches)
         saved_cursor = graph.add_root("cursor", cursor)
         generators = graph.add_root("global generators", get_global_states())
         if not origins.match_replacements(graph, root):  # A replacement's attributes need it.
             break
+    caches.clear()
+    graph.split_objects = None
     origins.attributes.add_tables(graph)
     origins.match_replacements(graph, root)
     graph.number_copy_on_write_groups()

@@ -85,6 +85,11 @@ class Graph:
         self.find_submodule_changes: Callable[[Any], Any] = lambda _: None
         self.select_added_fields: Callable[[Graph, Any, Fields], Fields] = lambda _, __, f: f
         self.select_fields: Callable[[Any, Fields], Fields] | None = None
+        # By id, each object with the kind and parts that an earlier graph may have read from it.
+        self.split_objects: dict[int, tuple[Any, Any]] | None = None
+        self.calls_state_dict = True
+        # Whether a state_dict has returned a module or an optimizer.
+        self.has_nested_owners = False
         self._mode, self._may_pack, self._is_released = mode, may_pack, is_released
         self._is_target = mode in ("target", "initial")
         self._is_pure_data = PureDataFinder().is_pure_data
@@ -594,18 +599,26 @@ class Graph:
                 self._attached_ids[id(value)] = omitted_ids - set(map(id, changes.added))
                 node.items += self._add_changed_children(owner, changes.added, changes.children)
 
+    def _split_object(self, value: Any) -> tuple[str, list[Any]]:
+        if not self.calls_state_dict:
+            return self._modules.get_object_kind(value) if self._modules else "object", []
+        parts = self._modules.split_object(value) if self._modules else None
+        return parts or ("object", [value.state_dict()])
+
     def _describe_state_dict_object(self, value: Any) -> Composite:
         class_name = type(value).__qualname__
         if not callable(value.state_dict) or not hasattr(value, "load_state_dict"):
             raise UnsupportedValueError(f"{class_name} has state_dict but no load_state_dict")
-        parts: Any = self._modules.split_object(value) if self._modules else None
-        if parts is None:
-            parts = "object", [value.state_dict()]
+        cache = {} if self.split_objects is None else self.split_objects
+        if id(value) not in cache:
+            cache[id(value)] = value, self._split_object(value)
+        parts, owner_count = cache[id(value)][1], len(self.owners)
         select_fields, self.select_fields = self.select_fields, None
         try:
             node = self._describe_parts(*parts)
         finally:
             self.select_fields = select_fields
+        self.has_nested_owners |= any(not each.is_object for each in self.owners[owner_count:])
         node.detail = class_name
         if node.kind == "object":
             self.owners.append(Owner(value))

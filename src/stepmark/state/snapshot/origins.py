@@ -78,6 +78,7 @@ class Origins:
         self.target = Target(state, Graph("initial"))
         self._state, self.program = state, program
         self.classes = self.target.graph.classes
+        self._has_nested_owners = self.target.graph.has_nested_owners
         self.objects: dict[str, Any] = {}
         # By id: the origin, the address of an array's data, and what keeps the id unique.
         self._entries: dict[int, tuple[str, int | None, Any]] = {}
@@ -189,7 +190,10 @@ class Origins:
         return initial.find_changes(root, self._initial_submodules, list_roots or self._list_roots)
 
     def _list_roots(self) -> list[Any]:
-        return [owner.root for owner in Target(self._state).graph.owners]
+        """A `state_dict` may have a collective, and only this rank may need the roots."""
+        graph = Graph("target")
+        graph.calls_state_dict = self._has_nested_owners
+        return [owner.root for owner in Target(self._state, graph).graph.owners]
 
     def _find_equal_function(self, value: Any) -> Any:
         """Return the initial function or partial that can replace `value`, or else `value`."""

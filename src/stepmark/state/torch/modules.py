@@ -14,6 +14,12 @@ from stepmark.state.torch.optimizer_containers import OptimizerContainers
 from stepmark.state.torch.submodules import Children, attach_children
 
 
+def get_object_kind(value: Any) -> str:
+    if isinstance(value, torch.nn.Module):
+        return "module"
+    return "optimizer" if isinstance(value, torch.optim.Optimizer) else "object"
+
+
 def split_object(value: Any) -> tuple[str, list[Any]] | None:
     """Return the kind, and the state_dict and runtime fields, of a module or optimizer."""
     if isinstance(value, torch.nn.Module):

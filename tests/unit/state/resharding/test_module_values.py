@@ -310,11 +310,14 @@ def create_optimized_state(*_):
     return state | {"optimizer": torch.optim.SGD(state["model"].parameters())}
 
 
-def resize_with_new_layer(optimizer_index, resharded_keys, replicated_keys=()):
+def resize_with_new_layer(optimizer_index, resharded_keys, replicated_keys=(), keeps_layer=False):
     """The optimizer gets the new weight at `optimizer_index`. With None, it keeps the old one."""
 
     def replace_layer(state, *_):
-        state["model"][0] = nn.PReLU(init=0)
+        if keeps_layer:
+            state["model"][0].weight = nn.Parameter(torch.zeros(1))
+        else:
+            state["model"][0] = nn.PReLU(init=0)
         nn.init.constant_(state["model"][0].weight, 7)
         if optimizer_index is not None:
             parameters = state["optimizer"].param_groups[0]["params"]
@@ -333,11 +336,14 @@ def resize_with_new_layer(optimizer_index, resharded_keys, replicated_keys=()):
     return [parameter is weight for parameter in state["optimizer"].param_groups[0]["params"]]
 
 
-def test_module_in_reshard_may_have_a_new_parameter():
-    assert resize_with_new_layer(0, ["model", "optimizer"]) == [True, False, False]
-    assert resize_with_new_layer(None, [], ["model", "optimizer"]) == [False] * 3
+@pytest.mark.parametrize("keeps_layer", [False, True])
+def test_module_in_reshard_may_have_a_new_parameter(keeps_layer):
+    keys = ["model", "optimizer"]
+    assert resize_with_new_layer(0, keys, [], keeps_layer) == [True, False, False]
+    assert resize_with_new_layer(None, [], keys, keeps_layer) == [False] * 3
 
 
+@pytest.mark.parametrize("keeps_layer", [False, True])
 @pytest.mark.parametrize(
     ("optimizer_index", "resharded_keys", "replicated_keys"),
     [
@@ -349,10 +355,10 @@ def test_module_in_reshard_may_have_a_new_parameter():
     ],
 )
 def test_new_parameter_is_refused_if_the_optimizer_would_get_another(
-    optimizer_index, resharded_keys, replicated_keys
+    optimizer_index, resharded_keys, replicated_keys, keeps_layer
 ):
     with pytest.raises(MismatchError, match="have replaced a parameter in state key"):
-        resize_with_new_layer(optimizer_index, resharded_keys, replicated_keys)
+        resize_with_new_layer(optimizer_index, resharded_keys, replicated_keys, keeps_layer)
 
 
 def create_partitioned_state(rank, world_size):
@@ -472,3 +478,15 @@ def test_number_beside_a_parameter_in_an_attribute_is_named():
     parts = save_ranks(2, create_averaged_state, halve_rate)
     with pytest.raises(MismatchError):
         resize_ranks(parts, 1, create_averaged_state, create_functions=copy_first)
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="reshard_refuses_rank_constant")
+def test_constant_tensor_beside_a_parameter_may_depend_on_the_rank():
+    def create_state(rank, world_size):
+        model = nn.PReLU()
+        model.offsets = [(model.weight, torch.tensor([rank, world_size]))]
+        return {"model": model}
+
+    parts = save_ranks(2, create_state, lambda state, *_: nn.init.ones_(state["model"].weight))
+    [state] = resize_ranks(parts, 1, create_state, create_functions=copy_first)
+    assert state["model"].offsets[0][1].tolist() == [0, 1]
