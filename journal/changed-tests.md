@@ -1130,6 +1130,3 @@ A model that wrote none of these changes read them.
 
 The fixes of held submodules and of the `while` loop only added tests.
 That model then made `test_snapshot_reads_the_state_twice_however_many_modules_attach_one` require [one call](bugs/changed_submodule_blocks_collective.md) of `state_dict` instead of two. It still allows only one further walk of the state.
-
-It also changed the increment in `test_setting_in_the_range_of_the_monotonic_clock_is_named` from `1e-6` to `1e-6 / 7`. At some uptimes the earlier sums were whole nanoseconds,
-which is the known issue of a float that looks like a clock reading, so the test failed in 15 of 30 runs. Both values are still in the clock's range, and the assertion is unchanged. It holds for an uptime below 3 days.

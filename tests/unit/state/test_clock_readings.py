@@ -66,6 +66,16 @@ def test_value_in_the_monotonic_range_of_an_old_standby_is_named(clocks, convert
     assert list_lost_names(train) == ["best_loss"]
 
 
+def test_round_setting_is_named_if_it_becomes_a_whole_number_of_nanoseconds(clocks):
+    def train(worker):
+        temperature = 600.0
+        for _ in worker.steps({}):
+            temperature += 1e-6
+
+    clocks.uptime = 1000.0
+    assert list_lost_names(train) == ["temperature"]
+
+
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="value_in_monotonic_range_lost"
 )

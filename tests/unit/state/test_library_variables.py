@@ -125,7 +125,7 @@ def test_setting_in_the_range_of_the_monotonic_clock_is_named():
     def train(worker):
         temperature = round(time.monotonic() - 0.1, 1)
         for _ in worker.steps({}):
-            temperature += 1e-6 / 7  # No sum is a whole number of nanoseconds, as a reading is.
+            temperature += 1e-6
 
     assert list_lost_names(train) == ["temperature"]
 

@@ -80,6 +80,9 @@ def is_later_reading(value: Any, initial_value: Any) -> bool:
 
     One of the two may be a rounded number by chance, or a sum as in `start += pause_seconds`.
     """
+    is_round = type(initial_value) is float and initial_value == round(initial_value, 1)
+    if is_round and not is_clock_reading(initial_value):
+        return False  # A setting such as 300.0, whose later values may be whole nanoseconds.
     readings = filter(is_clock_reading, (initial_value, value))
     return is_in_clock_range(value) and not all(map(_is_rounded, readings))
 
