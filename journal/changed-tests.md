@@ -1053,7 +1053,7 @@ The timeout is restored before the tested launch.
 
 ## The votes of silent serving machines
 
-With [the fix that was undone](bugs/served_power_off_loses_quorum.md) went the two tests that required a lost vote. `test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain` is an expected failure again, as in `bc3e87d5`.
+With [the fix that was undone](bugs/served_power_off_loses_quorum.md) went the two tests that required a lost vote. `test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain` is an expected failure again, as before `db77fb87`.
 The test of exits without a notice now also covers a power loss.
 
 ## Indirect libraries in a recovery
@@ -1116,6 +1116,24 @@ That model moved the setup of `test_advised_rollback_resumes_to_the_same_output`
 ## A rollback without its archive
 
 `roll_back_without_archive` renamed the archive, which now [counts as a deletion](bugs/rollback_fails_without_archive.md). It also leaves an empty directory, as an absent mount does. Its two tests keep their assertions.
+It has had no second reader yet.
+
+The audit's `resume_from_scheduled_archive` imported a step that a rollback had discarded, which is [refused by design](bugs/import_resumes_discarded_history.md). It now passes `--from-step` if its own history has such a rollback.
+So any other refusal still fails the seed. No seed, limit or random draw has changed. This has had no second reader yet either.
+
+## Second reading of votes, heartbeats and set-ups
+
+A model that wrote none of `ba4275f0`, `93e64776` and `908d15d1` read them.
+
+| Test | Verdict |
+|---|---|
+| `read_data_files` of `test_refused_upgrade.py` | Stricter. It compares the same files, and four fields of each vote. |
+| `test_machines_show_their_setup_in_the_archive` | Stricter than its parent, whose case is unchanged. Still weaker than its first version: the new case releases the step after SIGTERM, so the launch may be accepted, and `--stop-at-step` gives 75 too. It does not prove the deletion by machines that end unaccepted. |
+| `test_resume_does_not_wait_for_the_old_heartbeat_of_a_crashed_launch` | Stricter for the wait. It fails with the earlier source, and without its last `write_heartbeat`. It no longer uses `HeartbeatWriter`, which has its own test. |
+| `test_copy_does_not_take_the_archive_of_a_job_with_a_skewed_clock` | Its body is unchanged. It is a strict expected failure, with a row in the known issues. |
+| `test_serving_machines_that_end_without_a_notice_keep_their_votes` | Stricter. Its two earlier cases are unchanged, and both new ones fail with the earlier source. |
+| `test_lost_machines_of_a_served_job_lose_their_votes_while_five_voters_remain` | Its body is unchanged, and it is the same strict expected failure as before `db77fb87`. |
+| The two deleted tests of lost votes | Rightly deleted. One required the undone behavior, and the other was a second expected failure of the same limit. |
 
 ## Second reading of the last fixes to the state and to resizes
 

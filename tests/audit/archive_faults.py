@@ -8,7 +8,7 @@ import psutil
 
 from tests.audit.deployment import send_signal
 from tests.audit.faults import LIFECYCLE_WEIGHTS, find_targets, register_fault
-from tests.audit.history import GENERATION_STRIDE
+from tests.audit.history import GENERATION_STRIDE, read_history, select_events
 from tests.audit.operations import restart_from_archive
 from tests.audit.timed_faults import wait_for_probe
 
@@ -75,6 +75,16 @@ def resume_from_scheduled_archive(run, rng):
         if reply["milestones"] and rng.random() < 0.3:
             step = rng.choice(reply["milestones"])
             return step, ["--from-archive", url, "--from-step", str(step)], False
-        return reply["step"], ["--from-archive", url], True
+        if is_discarded(step := reply["step"], generation):
+            return step, ["--from-archive", url, "--from-step", str(step)], False
+        return step, ["--from-archive", url], True
+
+    def is_discarded(step, generation):
+        """Whether a recorded rollback has discarded step, so its import needs --from-step."""
+        history = read_history(run.directory)
+        restores = select_events(history, "restore")
+        start_time = max((e["time"] for e in restores if e["generation"] <= generation), default=0)
+        rewinds = (e for e in select_events(history, "rewind") if not e["is_new_job"])
+        return any(e["time"] > start_time and e["step"] < step for e in rewinds)
 
     return restart_from_archive(run, rng, choose_source)

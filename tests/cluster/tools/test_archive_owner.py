@@ -225,6 +225,23 @@ def test_machines_move_to_other_disks_one_at_a_time(machines, tmp_path):
         assert read_archive_record(str(archive)).get_committed_step() == step
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy_forgets_lagging_original")
+def test_copy_is_refused_if_the_original_of_one_machine_lags(machines, tmp_path):
+    """As after a refused launch, from which that machine's copy has got the newest record."""
+    options, lagging = ("--archive", tmp_path / "archive"), tmp_path / machines.hosts[2] / "storage"
+    machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
+    machines.wait(75)
+    old_vote = (lagging / "control").read_bytes()
+    machines.start(range(3), *options, "--stop-at-step", 12, workers=1)
+    machines.wait(75)
+    machines.root = tmp_path / "copy"
+    for host in machines.hosts:
+        shutil.copytree(tmp_path / host, machines.root / host)
+    (lagging / "control").write_bytes(old_vote)
+    machines.start([1, 2], *options, "--accept-bare-majority", "--stop-at-step", 14, workers=1)
+    machines.wait(1)
+
+
 def test_only_a_minority_of_copied_machines_continues_the_archive(machines, tmp_path):
     options = ("--archive", archive := tmp_path / "archive")
     machines.start(range(3), "--create", *options, "--stop-at-step", 10, workers=1)
