@@ -288,6 +288,27 @@ def test_successor_of_a_signalled_leader_campaigns_without_delay(seed):
     finish_with_new_hosts(cluster, [leader.host])
 
 
+def test_upload_that_was_half_done_at_a_notice_outlasts_the_retry_of_an_object():
+    """A retry adds the object's bytes to the planned ones, which halves the sent fraction."""
+    cluster = start_machines(step_count=400)
+    agent = find_agent(cluster, 7)
+    upload_part = agent.transfers.upload_part
+
+    def upload_with_retry(action):
+        agent.transfers.upload_part = upload_part
+        for percent in (*range(60, 100), *range(40, 100)):
+            yield 0.1
+            agent.machine.transferred_bytes += 1
+            agent.machine.upload_fraction = percent / 100
+        return (yield from upload_part(action))
+
+    agent.machine.upload_fraction, agent.transfers.upload_part = 0.0, upload_with_retry
+    cluster.run_until(lambda: agent.machine.upload_fraction)
+    send_notice(cluster, agent.host)
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
+    assert not cluster.list_events("abort") and not cluster.list_events("failure")
+
+
 def test_notice_that_lasts_for_one_upload_suffices_during_another():
     """Each upload of the rank takes 18 of the notice's 30 s."""
     cluster = start_machines(step_count=400)

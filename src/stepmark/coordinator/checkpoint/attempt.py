@@ -57,6 +57,8 @@ class CheckpointAttempt:
         """The last one before the snapshot, from which the agents have their placements."""
         self.notice_time: float | None = None
         """Since when a rank's machine has a notice during the upload."""
+        self.half_sent_agents: set[int] = set()
+        """Of those ranks, by process id. The retry of an object lowers a sent fraction again."""
         self._durable_times: dict[int, float] = {}
         """By rank: from when the loss of its machine would not have discarded the snapshot."""
         self._context = context

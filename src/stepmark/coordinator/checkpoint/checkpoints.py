@@ -223,8 +223,15 @@ class Checkpoints(Committer):
         seconds = 2 * (snapshot.work_seconds + config.heartbeat_seconds)
         if now - attempt.notice_time < seconds or config.is_milestone(snapshot.step):
             return
-        uploading = (report for report in leaving if report.upload and not report.upload.prepared)
-        if any(0 < report.upload_fraction < REPLACED_UPLOAD_FRACTION for report in uploading):
+        fractions = {
+            report.info.process_id: report.upload_fraction
+            for report in leaving
+            if report.upload and not report.upload.prepared and report.upload_fraction
+        }
+        attempt.half_sent_agents.update(
+            agent for agent, fraction in fractions.items() if fraction >= REPLACED_UPLOAD_FRACTION
+        )
+        if fractions.keys() - attempt.half_sent_agents:
             self._repeat_attempt(now, "a rank's machine got SIGTERM")
 
     def _repeat_attempt(self, now: float, reason: str) -> None:

@@ -1,0 +1,17 @@
+Status: fixed
+
+# One rank's retry discarded an upload that was nearly done at a notice
+
+**Found by** the lead, a model: `sigterm_to_all_starts_rewrites` failed in 3 of 8 runs on an overloaded machine.
+
+**Symptom.** After SIGTERM to all on a congested link, the leader aborted an upload of which every rank had sent 99%, and nothing committed within 25 s.
+
+**Cause.** A rank that loses a holder and has no spare sends its object again with a narrower code. Its sent fraction then fell to 0.48, and
+[the rule for an upload that has barely begun](notice_during_upload_expires.md) applied again, 11 s after the notice.
+
+**Fix.** The attempt remembers each signalled rank that has passed one half. The script then held in 10 of 10 runs under the same load.
+
+**Cost.** If each rank has its own link, the retry takes as long as a new upload, and commits an older step than that would have.
+A rank whose upload begins late may report its previous upload's fraction for one heartbeat, and then no longer causes a replacement.
+
+**Test.** `test_upload_that_was_half_done_at_a_notice_outlasts_the_retry_of_an_object`.
