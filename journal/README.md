@@ -196,6 +196,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [input-fixes-test.md](input-fixes-test.md) | The last fixes of loaders, the Trainer and indirect libraries |
 | [state-fixes-test.md](state-fixes-test.md) | The last fixes of shared submodules, hooks and optimizer wrappers |
 | [last-state-test.md](last-state-test.md) | Those fixes and the last ones of resizes, with two ranks and kills |
+| [last-fixes-test.md](last-fixes-test.md) | The last three fixes of release 0.6.0 |
 | [small-fixes-test.md](small-fixes-test.md) | The last small fixes, a rollback past a lost manifest, and simulator seed 404045 |
 | [resize-fixes-test.md](resize-fixes-test.md) | The last fixes of resizes, and optimizers in `reshard` |
 | [archive-fixes-test.md](archive-fixes-test.md) | The last fixes of archive heartbeats, moved directories and the retained format |

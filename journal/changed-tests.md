@@ -1116,10 +1116,9 @@ That model moved the setup of `test_advised_rollback_resumes_to_the_same_output`
 ## A rollback without its archive
 
 `roll_back_without_archive` renamed the archive, which now [counts as a deletion](bugs/rollback_fails_without_archive.md). It also leaves an empty directory, as an absent mount does. Its two tests keep their assertions.
-It has had no second reader yet.
 
 The audit's `resume_from_scheduled_archive` imported a step that a rollback had discarded, which is [refused by design](bugs/import_resumes_discarded_history.md). It now passes `--from-step` if its own history has such a rollback.
-So any other refusal still fails the seed. No seed, limit or random draw has changed. This has had no second reader yet either.
+So any other refusal still fails the seed. No seed, limit or random draw has changed.
 
 ## Second reading of votes, heartbeats and set-ups
 
@@ -1148,3 +1147,22 @@ A model that wrote none of these changes read them.
 
 The fixes of held submodules and of the `while` loop only added tests.
 That model then made `test_snapshot_reads_the_state_twice_however_many_modules_attach_one` require [one call](bugs/changed_submodule_blocks_collective.md) of `state_dict` instead of two. It still allows only one further walk of the state.
+
+## Second reading of the fix of a blocked collective
+
+A model that wrote none of `21fab796`, `53935066`, `e1d1a3f3` and `d949f0ea` read their changes to `test_attached_modules.py` and `test_module_values.py`.
+
+| Test | Verdict |
+|---|---|
+| `test_snapshot_reads_the_state_twice_however_many_modules_attach_one` | Stricter. It allows one call of `state_dict` instead of two, and counts the one further walk through `Target`. |
+| `test_module_in_reshard_may_have_a_new_parameter` and `test_new_parameter_is_refused_if_the_optimizer_would_get_another` | Stricter. `keeps_layer=False` is each earlier case with the same assertions, and `True` restores the replacement of only a parameter. |
+| `test_optimizer_in_an_attribute_of_a_module_in_reshard_is_named` | As strict. Only the message's wording changed. |
+
+The other changes only add tests. The test that `f61c3c21` changed is as before since `48bd2191`.
+
+That model also read the changes of `9590ec9c` and `cef10756`, without running them.
+
+| Test | Verdict |
+|---|---|
+| `roll_back_without_archive` | As strict for an absent mount, with the same assertions. The earlier case, a missing directory whose parent has entries, now exits 0 by design, and has its own test. |
+| The audit's `resume_from_scheduled_archive` | As strict for each import that no recorded rollback has discarded, and no random draw has changed. A discarded step continues in a new archive, and the audit does not check that its import is refused without `--from-step`. |
