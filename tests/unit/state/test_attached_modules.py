@@ -347,3 +347,50 @@ def test_object_may_hold_a_submodule_in_an_attribute(change_state, is_holder_fir
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="object_loads_into_earlier_module")
 def test_step_may_rebind_the_module_of_an_object():
     check_job(run_holder_job, rebind_held_layer, False, step_count=3)
+
+
+def check_heads_job(change_state, wrap_heads):
+    """`change_state` also gets the modules, because `state` may lack the key of the heads."""
+
+    def run_job(worker):
+        state = create_state(True)
+        modules = {"model": state["model"], "heads": state["heads"]}
+        wrap_heads(state)
+        for step in worker.steps(state):
+            if step == 1:
+                change_state(state, **modules)
+            layers = [m for m in nn.ModuleDict(modules).modules() if type(m) is Scale]
+            for layer in layers:
+                layer.weight.data += layer(torch.ones(())).detach() / 16
+        return [layer.weight.item() for layer in layers]
+
+    check_job(run_job, step_count=4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="module_without_key_is_unlisted")
+def test_step_may_delete_the_key_of_a_module_that_a_state_dict_returns():
+    def delete_key_and_share_layer(state, model, heads):
+        del state["heads"]
+        model[1] = heads[1] = Scale(0.125)
+
+    check_heads_job(
+        delete_key_and_share_layer, lambda state: state.update(export=export_module(state["heads"]))
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="module_without_key_is_unlisted")
+def test_step_may_exchange_a_layer_of_a_module_behind_a_forwarding_object():
+    class Forwarder:
+        def __init__(self, module):
+            self.module = module
+
+        def state_dict(self):
+            return self.module.state_dict()
+
+        def load_state_dict(self, values):
+            self.module.load_state_dict(values)
+
+    def exchange_layers(_state, model, heads):
+        model[1], heads[1] = heads[1], model[1]
+
+    check_heads_job(exchange_layers, lambda state: state.update(heads=Forwarder(state["heads"])))
