@@ -169,6 +169,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [two-level-validation.md](two-level-validation.md) | The two-level projection against a long run |
 | [release-timings.md](release-timings.md) | 0.5.0 against 0.4.0 and the baseline on one machine |
 | [bug-round-timings.md](bug-round-timings.md) | 0.6.0 beside 0.5.0 |
+| [bug-round-audit.md](bug-round-audit.md) | The last checks of 0.6.0 |
 | [earlier-measurements.md](earlier-measurements.md) | Figures of earlier code, with the runs on 512 workers |
 
 ## Tests and reviews

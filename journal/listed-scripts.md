@@ -22,6 +22,9 @@ The five changed scripts of the next section hold there too.
 On f075bf79, with format 8, 206 ran again beside the full CI. 185 hold, one of them only when repeated, because its S3 server had not started.
 The other 21 are among those below: 15 are inconclusive, and 6 fail. The 115 scripts against 0.5.0 all hold on 6e70481c.
 
+On 1ebadbab, which has the source of 0.6.0, the 115 all hold. Of the 206, 184 hold, and the same 21 do not. `old_leader_hides_job_from_archive` was inconclusive,
+because its killed leader won the election again, and held in three further runs.
+
 ## Held on 0.4.0, and no longer as written
 
 Each follows from an intended change. The first five are inconclusive, and hold with the change in the table.

@@ -356,13 +356,16 @@ def check_heads_job(change_state, wrap_heads):
         state = create_state(True)
         modules = {"model": state["model"], "heads": state["heads"]}
         wrap_heads(state)
+
+        def list_layers():
+            return [layer for layer in nn.ModuleDict(modules).modules() if type(layer) is Scale]
+
         for step in worker.steps(state):
             if step == 1:
                 change_state(state, **modules)
-            layers = [m for m in nn.ModuleDict(modules).modules() if type(m) is Scale]
-            for layer in layers:
+            for layer in list_layers():
                 layer.weight.data += layer(torch.ones(())).detach() / 16
-        return [layer.weight.item() for layer in layers]
+        return [layer.weight.item() for layer in list_layers()]
 
     check_job(run_job, step_count=4)
 

@@ -1,0 +1,34 @@
+# The last checks of 0.6.0
+
+Commit 1ebadbab has the release's source. These ran on a machine with a load average of 70 to 130 on 32 cores.
+
+| Check | Commit | Result |
+|---|---|---|
+| [The 115 scripts against 0.5.0](listed-scripts.md) | 1ebadbab | All hold. On e50b2456, one had failed and shown [a bug](bugs/retry_replaces_finished_upload.md). |
+| 206 scripts against 0.3.0 | 1ebadbab | What held on 0.5.0 holds, or has its listed replacement. |
+| [Jobs that 0.5.0 began](upgrade-test.md), interrupted in four ways and resumed from their directories and their archives | 1ebadbab | All 28 cases end with the same arrays and output. |
+| The same for bc3e87d5 | bdd54d6b | All 28 |
+| [41 ordinary programs](experiments/ordinary_programs/README.md), each with five or six faults | 1ebadbab | All are exact, six of them after the printed remedy. |
+| [The audit of recorded histories](last-operations-test.md), 13 new seeds | Shortly before 1ebadbab | No lost data or wrong answer. Two met a gap in the audit, and one a timeout. |
+| 2,000 **simulated** seeds from 303,000,000 | 1ebadbab | One fails, through the simulator's own fault. |
+| [The faults on 500 machines](release-fleet-run.md) | 25038f31 | The output equals the model's. |
+| [The main job beside 0.5.0](bug-round-timings.md) | 7959d5e2 | C is higher, L and R are lower. |
+
+## Seed 303,001,950
+
+It ends with `damaged beyond repair`, also on bc3e87d5. A repair had moved one of an object's two fragments. The simulator then wiped both committed holders within 2.5 s,
+because `can_lose_fragments` counted the former holder's file. That is the cause of [seed 404045](small-fixes-test.md#seed-404045) too.
+With [a patch](experiments/committed_holders.patch), it omits the second wipe, and the seed passes. The patch is not applied, because it changes the faults of the suite's seeds.
+
+## Two failures of CI
+
+- **A full disk.** The tests left over 40 GB of temporary files, and a run with less room failed hundreds of tests. A passed test's large files are now deleted, and a run leaves 4 GB.
+- **The uptime.** One test failed in half of its runs once the machine had been up for 4.5 hours. It was right: [a round setting counted as a timer](bugs/value_in_monotonic_range_lost.md).
+
+## The format versions
+
+| Version | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Commit | c78ec48 | ece3c42 | f8c229e | a9496af | e1dbadc | 2a6fd8bf | bc3e87d5 | Release 0.6.0 |
+
+The fixtures `release-0.6.0*` were written by 53935066. No later commit changes what is stored.
