@@ -8,7 +8,7 @@ Commit 1ebadbab has the release's source. These ran on a machine with a load ave
 | 206 scripts against 0.3.0 | 1ebadbab | What held on 0.5.0 holds, or has its listed replacement. |
 | [Jobs that 0.5.0 began](upgrade-test.md), interrupted in four ways and resumed from their directories and their archives | 1ebadbab | All 28 cases end with the same arrays and output. |
 | The same for bc3e87d5 | bdd54d6b | All 28 |
-| [41 ordinary programs](experiments/ordinary_programs/README.md), each with five or six faults | 1ebadbab | All are exact, six of them after the printed remedy. |
+| [41 ordinary programs](experiments/ordinary_programs/README.md), each with five or six faults | 1ebadbab | All are exact, five of them after the printed remedy. |
 | [The audit of recorded histories](last-operations-test.md), 13 new seeds | Shortly before 1ebadbab | No lost data or wrong answer. Two met a gap in the audit, and one a timeout. |
 | 2,000 **simulated** seeds from 303,000,000 | 1ebadbab | One fails, through the simulator's own fault. |
 | [The faults on 500 machines](release-fleet-run.md) | 25038f31 | The output equals the model's. |
@@ -23,7 +23,7 @@ With [a patch](experiments/committed_holders.patch), it omits the second wipe, a
 ## Two failures of CI
 
 - **A full disk.** The tests left over 40 GB of temporary files, and a run with less room failed hundreds of tests. A passed test's large files are now deleted, and a run leaves 4 GB.
-- **The uptime.** One test failed in half of its runs once the machine had been up for 4.5 hours. It was right: [a round setting counted as a timer](bugs/value_in_monotonic_range_lost.md).
+- **The uptime.** One test failed in half of its runs once the machine had been up for 4.5 hours. It was right: [a round setting counted as a timer](bugs/round_setting_counts_as_timer.md).
 
 ## The format versions
 
