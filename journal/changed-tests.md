@@ -1166,3 +1166,8 @@ That model also read the changes of `9590ec9c` and `cef10756`, without running t
 |---|---|
 | `roll_back_without_archive` | As strict for an absent mount, with the same assertions. The earlier case, a missing directory whose parent has entries, now exits 0 by design, and has its own test. |
 | The audit's `resume_from_scheduled_archive` | As strict for each import that no recorded rollback has discarded, and no random draw has changed. A discarded step continues in a new archive, and the audit does not check that its import is refused without `--from-step`. |
+
+## The referrer's `--join`
+
+`test_first_hosts_are_replaced_in_turn_and_their_empty_replacements_join` [could restart a machine with only itself in `--join`](bugs/test_moving_coordinators_lists_referrer.md).
+In that case it now names another coordinator's machine. Every other run is as before, and no assertion, limit or workload has changed.

@@ -66,9 +66,16 @@ class Machines(Control):
         self.wait_for_status(lambda s: s["has_quorum"] and names <= {n["name"] for n in s["nodes"]})
 
     def wait_for_status(self, condition):
+        last_status = None
+
         def check_condition():
+            nonlocal last_status
             output = read_command_output("status", *self.connection_options, "--json", check=False)
             status = output and json.loads(output)
+            last_status = status or last_status
             return status and condition(status) and status
 
-        return wait_until(check_condition, self.read_logs)
+        def describe_failure():
+            return f"last status: {json.dumps(last_status)}\n{self.read_logs()}"
+
+        return wait_until(check_condition, describe_failure)

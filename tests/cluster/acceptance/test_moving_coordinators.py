@@ -82,6 +82,8 @@ def test_first_hosts_are_replaced_in_turn_and_their_empty_replacements_join(
     assert json.loads(read_command_output("status", "--dir", run_dir, "--json"))["has_quorum"]
     kill_launchers([machines.processes.pop(referrer)])  # Its stored record names the others.
     assert json.loads(read_command_output("status", "--dir", run_dir, "--json"))["job_id"] == job_id
+    if referrer == 5:  # A machine that its own --join lists would run a fifth coordinator.
+        set_join(machines, 4)
     machines.start([referrer], *options)
 
     set_join(machines, 0, 1, 2)
