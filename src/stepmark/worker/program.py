@@ -22,7 +22,7 @@ from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 from stepmark.system_calls import create_memory_file
 from stepmark.worker import user_code
 from stepmark.worker.arithmetic import compute_arithmetic_digest
-from stepmark.worker.torch_settings import wrap_communication_hooks
+from stepmark.worker.torch_settings import preload_torch_in_fork_server, wrap_communication_hooks
 from stepmark.worker.user_code import GENERATED, LIBRARIES, Import, get_library_name, predict_import
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
@@ -56,6 +56,7 @@ class Program:
         self._known_modules = set(sys.modules)
         """Those that Stepmark itself has loaded cannot affect the job's results."""
         self.function, entry_file = user_code.load_function(target, args)
+        preload_torch_in_fork_server()
         own_writes.watch_directories([str(entry_file.parent)])
         self.environment = _describe_environment(target, args_fingerprint, entry_file)
         self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()

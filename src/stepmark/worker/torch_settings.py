@@ -9,6 +9,24 @@ from stepmark.data.rules import get_rules_version
 from stepmark.encoding import is_library_instance
 from stepmark.worker.user_code import call_after_import
 
+_PRELOADED_MODULES = ("torch", "torch._dynamo", "torchdata.stateful_dataloader")
+
+
+def preload_torch_in_fork_server() -> None:
+    """Call it after the job's import, so that loader processes do not import PyTorch in each epoch.
+
+    The fork server preloads a script, but the job is not `__main__`. The job's own files stay out
+    of the server, so each child still imports and logs them.
+    """
+    # The server of an earlier Python may ignore sys.path, and would import another copy.
+    if sys.version_info >= (3, 14) and "torch" in sys.modules:
+        from multiprocessing import forkserver
+
+        names = forkserver._forkserver._preload_modules  # type: ignore[attr-defined]
+        if names == ["__main__"]:  # Otherwise the job has called set_forkserver_preload.
+            loaded_names = [name for name in _PRELOADED_MODULES if name in sys.modules]
+            forkserver.set_forkserver_preload([*names, *loaded_names])
+
 
 def disable_script_optimizer() -> None:
     """TorchScript optimizes a graph after its first call in each process, which changes bits."""

@@ -109,6 +109,36 @@ def test_file_that_only_an_earlier_process_imported_is_compared(tmp_path, file, 
     assert project.run() == project.describe_refusal(file)
 
 
+TORCH_JOB = """
+import os, sys
+INHERITED_MODULES, IMPORT_PID = set(sys.modules), os.getpid()
+import multiprocessing, torch
+{statement}
+
+def inspect_child():
+    import helper
+    return "torch" in INHERITED_MODULES, IMPORT_PID == os.getpid()
+
+def train(restore):
+    restore()
+    with multiprocessing.get_context("forkserver").Pool(1) as pool:
+        print(*pool.apply(inspect_child))
+"""
+
+
+@pytest.mark.skipif(sys.version_info < (3, 14), reason="the fork server may ignore sys.path")
+@pytest.mark.parametrize("has_own_preload", [False, True])
+def test_fork_server_preloads_torch_but_no_file_of_the_job(tmp_path, has_own_preload):
+    pytest.importorskip("torch")
+    project = Project(tmp_path, "pass")
+    statement = "multiprocessing.set_forkserver_preload([])" if has_own_preload else ""
+    project.write("job/job.py", TORCH_JOB.format(statement=statement))
+    project.write("job/helper.py", "VALUE = 1")
+    assert project.run() == f"{not has_own_preload} True\n{UNCHANGED}"
+    project.write("job/helper.py", "VALUE = 22")
+    assert project.run() == project.describe_refusal("job/helper.py")
+
+
 def test_accepted_change_is_reported_once(tmp_path):
     project = Project(tmp_path, "restore()\nif IS_FIRST_RUN: import helper")
     project.write("job/helper.py", "VALUE = 1")
