@@ -1171,3 +1171,12 @@ That model also read the changes of `9590ec9c` and `cef10756`, without running t
 
 `test_first_hosts_are_replaced_in_turn_and_their_empty_replacements_join` [could restart a machine with only itself in `--join`](bugs/test_moving_coordinators_lists_referrer.md).
 In that case it now names another coordinator's machine. Every other run is as before, and no assertion, limit or workload has changed.
+
+## Two intermittent tests of SIGTERM
+
+Both [failed on a correct product](bugs/sigterm_tests_fail_under_load.md). Their workloads and faults are unchanged.
+
+| Test | Before | Now |
+|---|---|---|
+| `test_sigterm_ends_a_launcher_whose_directory_hangs` | Any exit within 10 s of SIGTERM, which included the job's last commits | The 10 s count only the time in which all of the job's threads are idle, and the harness's 90 s limit the total. It also requires exit code 75, a checkpoint of the last step and the expected output. |
+| `test_machines_show_their_setup_in_the_archive[True]` | Released the step after three status lines with `SIGTERM` | Releases it once each machine has printed such a line or has exited. The assertions are unchanged. |

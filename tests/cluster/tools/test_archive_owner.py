@@ -141,6 +141,15 @@ def test_import_into_the_archive_of_a_resume_in_its_setup_is_refused(cluster, tm
     assert (read_tree(archive) == expected_tree) == is_refused
 
 
+def have_all_handled_sigterm(machines):
+    """The leader may release a machine without a rank before its next status line is due."""
+    return all(
+        process.poll() is not None
+        or "SIGTERM" in (machines.root / f"machine-{index}.log").read_text()
+        for index, process in machines.processes.items()
+    )
+
+
 @pytest.mark.parametrize("is_terminated", [False, True])
 def test_machines_show_their_setup_in_the_archive(machines, tmp_path, is_terminated):
     options = ("--archive", archive := tmp_path / "archive", "--failure-timeout", 2)
@@ -153,7 +162,7 @@ def test_machines_show_their_setup_in_the_archive(machines, tmp_path, is_termina
     wait_until(lambda: list(archive.glob("heartbeat.*.setup")), machines.read_logs)
     if is_terminated:
         machines.terminate()
-        wait_until(lambda: machines.read_logs().count("SIGTERM") >= 3, machines.read_logs)
+        wait_until(lambda: have_all_handled_sigterm(machines), machines.read_logs)
     machines.hold_at()
     machines.wait(75 if is_terminated else 0)
     assert not list(archive.glob("*.setup*"))
