@@ -1,4 +1,4 @@
-Status: fixed
+Status: fixed, except for [batches that no checkpoint can hold](lightning_continuation_lacks_batches.md)
 
 # `--continue-after` fails if Lightning stopped between two microbatches
 

@@ -109,6 +109,27 @@ def test_job_continues_after_a_stop_inside_an_update_with_other_callbacks(
     assert result.read_text() == expected
 
 
+@pytest.mark.skipif(not find_spec("transformers"), reason="needs transformers")
+@pytest.mark.parametrize(
+    ("batch_type", "update_count"),
+    [
+        pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug))
+        for case, bug in [
+            (("encoding", 3), "lightning_continuation_lacks_batches"),
+            (("dict", 2), "continuation_omits_last_update"),
+        ]
+    ],
+)
+def test_continued_job_applies_every_update(
+    cluster, tmp_path, monkeypatch, batch_type, update_count
+):
+    monkeypatch.chdir(tmp_path)
+    target = f"{JOBS.with_name('lightning_substep_stop.py')}:train"
+    cluster.run(target, batch_type, update_count, workers=1, **OPTIONS)
+    cluster.run(target, batch_type, update_count, workers=1, continue_after=2, **OPTIONS)
+    assert (tmp_path / "result").read_text() == str(update_count)
+
+
 @pytest.fixture
 def fit_model(monkeypatch, tmp_path):
     """Run in this process, without checkpoints."""
