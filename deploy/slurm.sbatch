@@ -49,6 +49,8 @@ for ((stepmark_index = 1; stepmark_index <= $#; stepmark_index++)); do
     --stop-at-step=*) stepmark_stop_step=${!stepmark_index#*=} ;;
     esac
 done
+# `stepmark` also accepts 10_000, +500 and 0500, but the event log has only the digits.
+stepmark_stop_step=$(sed -E 's/[_+]//g; s/^0+([0-9])/\1/' <<<"$stepmark_stop_step")
 
 get_job_field() {
     scontrol show job "$SLURM_JOB_ID" | grep -o "\<$1=[^ ]*" | head -n 1 | cut -d = -f 2
@@ -83,7 +85,7 @@ requeue_job() {
         echo "no requeue: the job has reached --stop-at-step $stepmark_stop_step" >&2
         return 0
     fi
-    if [ "$(count_finishes)" -ge "$stepmark_finish_limit" ]; then
+    if has_reached_finish_limit; then
         echo "no requeue: the job has finished 3 times without exit code 0" >&2
         return 0
     fi
@@ -115,7 +117,7 @@ run_task() {
     [ ! -e "$stepmark_result_file.succeeded" ] || exit_code=0
     echo "$exit_code" >"$stepmark_result_file.$SLURM_NODEID"
     mv "$stepmark_result_file.$SLURM_NODEID" "$stepmark_result_file"
-    if [ "$exit_code" -eq 75 ] && ! has_reached_stop_step; then
+    if [ "$exit_code" -eq 75 ] && ! has_reached_stop_step && ! has_reached_finish_limit; then
         case "$(stepmark status --dir "$directory" 2>/dev/null)" in
         starting* | waiting* | recovering* | running* | finished*) ;; # Only this machine has left.
         *) may_other_tasks_succeed || requeue_job ;;
@@ -134,6 +136,10 @@ may_other_tasks_succeed() {
 
 has_reached_stop_step() {
     [ "$(count_requested_stops)" -gt "$stepmark_initial_stops" ]
+}
+
+has_reached_finish_limit() {
+    [ "$(count_finishes)" -ge "$stepmark_finish_limit" ]
 }
 
 # Slurm notices a failed node only after minutes, so this script also has a heartbeat.
@@ -173,7 +179,7 @@ exit_code=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c "$(
     declare -p "${!stepmark_@}"
     declare -f get_job_field count_finishes requeue_job may_other_tasks_succeed
-    declare -f count_requested_stops has_reached_stop_step
+    declare -f count_requested_stops has_reached_stop_step has_reached_finish_limit
     declare -f has_lost_batch_host have_all_tasks_exited run_task
 ); run_task \"\$@\"" stepmark "$@" || exit_code=$?
 disown $! && kill -KILL $! 2>/dev/null || true

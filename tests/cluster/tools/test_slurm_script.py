@@ -111,11 +111,20 @@ def test_failed_archive_copy_is_requeued_without_the_batch_host(tmp_path, monkey
     assert (tmp_path / "requeued").exists()
 
 
+def test_last_failed_archive_copy_releases_the_nodes_without_the_batch_host(tmp_path, monkeypatch):
+    log_finish_in_srun(tmp_path, monkeypatch, f"kill -KILL $PPID; {PROGRAMS['srun']}")
+    (tmp_path / "runs" / "job" / "finish-limit").write_text("1\n")
+    run_script(tmp_path, "75", SLURMD_NODENAME="b", NODES="a", SLURM_RESTART_COUNT="2")
+    assert (tmp_path / "cancelled").exists() and not (tmp_path / "requeued").exists()
+
+
 @pytest.mark.parametrize(
     ("arguments", "is_requeued"),
     [
         (["--stop-at-step", "10"], False),
         (["--stop-at-step=10", "--create"], False),
+        (["--stop-at-step", "1_0"], False),
+        (["--stop-at-step=+010"], False),
         (["--stop-at-step", "1"], True),
         (["--", "--stop-at-step", "10"], True),
     ],
