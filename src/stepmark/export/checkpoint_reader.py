@@ -64,9 +64,20 @@ class CheckpointReader:
 
     def map_ranks(self, copy_rank: Callable[[int], ResultT], ranks: Sequence[int]) -> list[ResultT]:
         """Call copy_rank in as many threads as fit in memory."""
-        console = Console(stderr=True)
+        console, errors = Console(stderr=True), list[Exception]()
+
+        def copy_unless_failed(rank: int) -> ResultT:
+            """In an outage of the store, each further rank would repeat all retries."""
+            if errors:
+                raise errors[0]
+            try:
+                return copy_rank(rank)
+            except Exception as error:
+                errors.append(error)
+                raise
+
         with ThreadPoolExecutor(self._choose_thread_count()) as executor:
-            pending = executor.map(copy_rank, ranks)
+            pending = executor.map(copy_unless_failed, ranks)
             is_hidden = not console.is_terminal
             results = list(
                 track(
