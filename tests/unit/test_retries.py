@@ -74,3 +74,14 @@ def test_worker_does_not_wait_for_a_wrong_setting_or_a_missing_file(monitor):
     with pytest.raises(FileNotFoundError):
         call_with_retries(Mock(side_effect=FileNotFoundError), "", cancelled)
     assert monitor.describe_outage(0) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silent_store_blocks_commands")
+def test_attempt_that_has_taken_many_minutes_is_not_retried(monitor, monkeypatch):
+    """Each attempt advances the clock by 900 s, as a request to a silent store does."""
+    function, cancelled = Mock(side_effect=TimeoutError), threading.Event()
+    cancelled.wait = Mock(return_value=False)
+    monkeypatch.setattr(retries, "time", Mock(monotonic=lambda: 900.0 * function.call_count))
+    with pytest.raises(ConnectionError):
+        call_with_retries(function, "cannot write", cancelled)
+    assert function.call_count == 1
