@@ -1180,3 +1180,13 @@ Both [failed on a correct product](bugs/sigterm_tests_fail_under_load.md). Their
 |---|---|---|
 | `test_sigterm_ends_a_launcher_whose_directory_hangs` | Any exit within 10 s of SIGTERM, which included the job's last commits | The 10 s count only the time in which all of the job's threads are idle, and the harness's 90 s limit the total. It also requires exit code 75, a checkpoint of the last step and the expected output. |
 | `test_machines_show_their_setup_in_the_archive[True]` | Released the step after three status lines with `SIGTERM` | Releases it once each machine has printed such a line or has exited. The assertions are unchanged. |
+
+## Unit tests on a slow host
+
+None of these had failed in CI. A model found them by reading, and forced the first two failures. No fault test has changed.
+
+| Test | What was wrong | Change |
+|---|---|---|
+| `test_client_waits_for_a_leader_within_the_failure_timeout[True]` | It failed if the standby's reply took 0.3 s. | The client's timeout is 2 s instead of 0.25. The leader still replies 0.25 s after it. |
+| `test_dataset_opens_while_the_writes_to_its_cache_hang`, and its twin for reads | A write of over 10 ms could outlast the test, and the next test's writes were then not awaited. | Each has its own writer, and the same assertions. |
+| `test_server_names_the_descriptor_limit_once` | It counted the log records of every thread. | It requires exactly one from its own thread, which runs the server. |

@@ -5,6 +5,7 @@ import io
 import subprocess
 import tarfile
 import threading
+from functools import cache
 from pathlib import Path
 from unittest import mock
 
@@ -170,10 +171,17 @@ def test_fingerprint_of_a_tar_file_covers_its_records_and_not_its_times(tmp_path
     assert compute_fingerprint("name", 1.5, name="2.cls") != expected
 
 
+@pytest.fixture
+def use_short_write_timeout(monkeypatch):
+    """Later tests get another writer, because one with an overdue write awaits no other."""
+    monkeypatch.setattr(cache_writes, "WRITE_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(cache_writes, "_get_writer", cache(cache_writes._get_writer.__wrapped__))
+
+
+@pytest.mark.usefixtures("use_short_write_timeout")
 def test_dataset_opens_while_the_writes_to_its_cache_hang(tmp_path, monkeypatch):
     is_thawed, mkdir = threading.Event(), Path.mkdir
     (tmp_path / "a.jsonl").write_text("1\n")
-    monkeypatch.setattr(cache_writes, "WRITE_TIMEOUT_SECONDS", 0.01)
     monkeypatch.setattr(Path, "mkdir", lambda *a, **k: is_thawed.wait(30) and mkdir(*a, **k))
     try:
         assert read_values(JsonlDataset(tmp_path / "a.jsonl"), tmp_path / "cache") == [1]
@@ -184,6 +192,7 @@ def test_dataset_opens_while_the_writes_to_its_cache_hang(tmp_path, monkeypatch)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="hung_index_cache_blocks_recovery")
+@pytest.mark.usefixtures("use_short_write_timeout")
 def test_dataset_opens_while_the_reads_of_its_cache_hang(tmp_path, monkeypatch):
     is_thawed, timed_out_paths, read_bytes = threading.Event(), [], Path.read_bytes
 
@@ -193,7 +202,6 @@ def test_dataset_opens_while_the_reads_of_its_cache_hang(tmp_path, monkeypatch):
         return read_bytes(path)
 
     (tmp_path / "a.jsonl").write_text("1\n")
-    monkeypatch.setattr(cache_writes, "WRITE_TIMEOUT_SECONDS", 0.01)
     monkeypatch.setattr(Path, "read_bytes", read_after_thaw)
     try:
         read_values(JsonlDataset(tmp_path / "a.jsonl"), tmp_path / "cache")

@@ -162,13 +162,14 @@ def test_two_equal_jobs_are_refused(start_coordinator, monkeypatch):
 
 @pytest.mark.parametrize("has_standby", [True, False])
 def test_client_waits_for_a_leader_within_the_failure_timeout(start_coordinator, has_standby):
-    coordinators = [start_coordinator(LEADER, delay_seconds=0.5)]
+    timeout = 2.0 if has_standby else 0.25  # The standby must reply within it.
+    coordinators = [start_coordinator(LEADER, delay_seconds=timeout + 0.25)]
     if has_standby:  # Only its reply states the failure timeout.
         standby = replace(STANDBY, hears_leader=True, failure_timeout=60.0)
         coordinators.append(start_coordinator(standby))
     addresses = [server.server_address for server in coordinators]
     options = {"failure_timeout": 0.0 if has_standby else 60.0}
-    with closing(client.ControlClient(addresses, CREDENTIALS, 0.25, 0.01, **options)) as reader:
+    with closing(client.ControlClient(addresses, CREDENTIALS, timeout, 0.01, **options)) as reader:
         assert reader.get_status() == LEADER
 
 

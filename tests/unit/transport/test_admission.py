@@ -112,5 +112,6 @@ def test_server_names_the_descriptor_limit_once(monkeypatch, caplog):
             await has_ended.wait()
 
     asyncio.run(serve_until_errors_end())
-    (message,) = caplog.messages
-    assert "RLIMIT_NOFILE (ulimit -n)" in message
+    # Threads of earlier tests may still log.
+    (record,) = [record for record in caplog.records if record.thread == threading.get_ident()]
+    assert "RLIMIT_NOFILE (ulimit -n)" in record.getMessage()
