@@ -191,6 +191,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [hung-disks-test.md](hung-disks-test.md) | Hung disks, outages of minutes, reused hosts and 34 machines under faults |
 | [adapter-changes-test.md](adapter-changes-test.md) | A test of the changes to the input, the adapters and the saving of modules |
 | [library-test.md](library-test.md) | Added submodules, resizes, packed streams and DDP hooks in combination |
+| [continuation-test.md](continuation-test.md) | Stops inside an update, dropped hook handles, and small programs beside their plain runs |
 | [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
 | [flaky-tests.md](flaky-tests.md) | The causes of unexplained timeouts, and of loosened or flaky tests |
 | [late-fixes-test.md](late-fixes-test.md) | The last fixes of exports, rollbacks and failovers |
