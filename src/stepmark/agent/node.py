@@ -92,7 +92,7 @@ class AgentNode:
         """For an upload that the job waits for. It precedes the fragments that the machine gets."""
         self._running: dict[str, Transfer] = {}
         self._cpu = CpuActivity()
-        self._steal = StealAverage()
+        self._steal = StealAverage(info.address[0])
         self._memory = MemoryManager(
             config,
             self._machine,

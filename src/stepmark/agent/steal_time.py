@@ -4,6 +4,8 @@ import math
 import os
 from pathlib import Path
 
+from stepmark.transport.name_groups import is_loopback_address
+
 SAMPLE_SECONDS = 1.0
 TIME_CONSTANT_SECONDS = 30.0
 STEAL_FIELD_INDEX = 8
@@ -12,7 +14,10 @@ STEAL_FIELD_INDEX = 8
 class StealAverage:
     """An exponential moving average of the steal time, as a fraction of the time of all CPUs."""
 
-    def __init__(self, stat_path: Path = Path("/proc/stat")) -> None:
+    def __init__(self, host: str, stat_path: Path = Path("/proc/stat")) -> None:
+        """host is that of the agent's address."""
+        self._is_shared = is_loopback_address(host)
+        """All agents read the same counter, so their averages would differ only by their phases."""
         self._stat_path = stat_path
         self._sample_time = -math.inf
         self._steal_seconds: float | None = None
@@ -20,6 +25,8 @@ class StealAverage:
 
     def measure_fraction(self, now: float) -> float:
         """Return 0 until there are two samples, and if the kernel does not report steal time."""
+        if self._is_shared:
+            return 0.0
         if (elapsed := now - self._sample_time) >= SAMPLE_SECONDS:
             previous, current = self._steal_seconds, _read_steal_seconds(self._stat_path)
             self._sample_time, self._steal_seconds = now, current

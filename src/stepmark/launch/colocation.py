@@ -6,7 +6,6 @@ See journal/bugs/two_commands_on_one_host.md.
 """
 
 import hashlib
-import ipaddress
 import secrets
 import socket
 from contextlib import ExitStack, suppress
@@ -15,6 +14,7 @@ from urllib.parse import quote, unquote
 
 from stepmark.errors import UsageError
 from stepmark.transport.handshake import Credentials
+from stepmark.transport.name_groups import is_loopback_address
 
 MAX_DOMAIN_CHARACTERS = 80
 """The name of a Unix socket has at most 107 bytes."""
@@ -26,7 +26,7 @@ def register_failure_domain(
     resources: ExitStack, credentials: Credentials, host: str, explicit_domain: str | None
 ) -> None:
     """Raises UsageError without explicit_domain if the job has another domain on this machine."""
-    if _is_loopback_address(host):  # The whole cluster is on this machine, as in a local run.
+    if is_loopback_address(host):  # The whole cluster is on this machine, as in a local run.
         return
     job = repr((credentials.token, credentials.job_name)).encode()
     prefix = f"stepmark/{hashlib.blake2b(job, digest_size=JOB_TAG_BYTES).hexdigest()}/"
@@ -44,11 +44,3 @@ def register_failure_domain(
             f"--host {host} would count this machine as a second failure domain: another `node` "
             f"command of this job runs here in the domain {other}. Pass --failure-domain {other}"
         )
-
-
-def _is_loopback_address(host: str) -> bool:
-    """A name is not resolved, because other machines may resolve it to another address."""
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

@@ -1,5 +1,6 @@
 """Tells a DNS name of one host from that of many."""
 
+import ipaddress
 import socket
 from contextlib import suppress
 
@@ -33,6 +34,14 @@ def is_same_host(entry: Address, own_address: Address, bind_host: str) -> bool:
     else:
         others = members - resolve_host(bind_host)
     return bool(members) and (not others or others <= resolve_host(own_address[0]))
+
+
+def is_loopback_address(host: str) -> bool:
+    """A name is not resolved, because other machines may resolve it to another address."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _is_local_address(address: str) -> bool:
