@@ -1190,3 +1190,8 @@ None of these had failed in CI. A model found them by reading, and forced the fi
 | `test_client_waits_for_a_leader_within_the_failure_timeout[True]` | It failed if the standby's reply took 0.3 s. | The client's timeout is 2 s instead of 0.25. The leader still replies 0.25 s after it. |
 | `test_dataset_opens_while_the_writes_to_its_cache_hang`, and its twin for reads | A write of over 10 ms could outlast the test, and the next test's writes were then not awaited. | Each has its own writer, and the same assertions. |
 | `test_server_names_the_descriptor_limit_once` | It counted the log records of every thread. | It requires exactly one from its own thread, which runs the server. |
+
+## Machines that start late
+
+[Five acceptance tests](bugs/acceptance_tests_assume_quick_starts.md) now enforce the order or the placement that they assumed. No assertion or limit has changed.
+Two have another option, the first launch of the serving tests has no spares, and the wait of `status` for `launch.json` has moved to a unit test.

@@ -5,11 +5,12 @@ import json
 import os
 import signal
 import uuid
+from functools import partial
 
 import pytest
 
 from tests.cluster.acceptance.machines import Machines
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import is_tree_idle, wait_until
 from tests.s3_server import FaultProxy
 
 WORKERS = 4
@@ -56,7 +57,10 @@ class Deployment(Machines):
 
     def add_spares(self, *options):
         self.launch(range(WORKERS, 6), *options)
-        self.wait_for_status(lambda s: sum(node["role"] == "agent" for node in s["nodes"]) == 6)
+        status = self.wait_for_status(lambda s: sum(n["role"] == "agent" for n in s["nodes"]) == 6)
+        for node in status["nodes"]:  # A spare takes no rank while its worker imports the job.
+            if node["role"] == "agent" and node["machine"] in self.names[WORKERS:]:
+                wait_until(partial(is_tree_idle, node["pid"]), self.read_logs)
 
     def wait_for_end(self):
         return self.wait_for_status(lambda status: status["state"] in ("finished", "failed"))

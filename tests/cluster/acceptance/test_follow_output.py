@@ -65,11 +65,13 @@ def pause_only_coordinator(machines):
 @pytest.mark.parametrize("is_paused", [False, True], ids=["three coordinators", "one that pauses"])
 def test_one_rank_is_followed_over_the_network_to_the_end(tmp_path, expected_output, is_paused):
     output_path, machines = tmp_path / "followed", Machines(tmp_path)
+    options = ["--create", "--storage-nodes", 3, "--checkpoint-steps", 5]
     if is_paused:
         machines.connection_options[1] = machines.hosts[0]
+        options += ["--coordinators", 1]  # Otherwise the leader appoints two more after 15 s.
     try:
         machines.hold_at("step-6")
-        machines.start(range(3), "--create", "--storage-nodes", 3, "--checkpoint-steps", 5)
+        machines.start(range(3), *options)
         machines.wait_for_arrivals(describe=machines.read_logs)
         with follow_output(output_path, *machines.connection_options, "--rank", 1) as follower:
             wait_for_output(output_path, select_steps(expected_output, 0, 5, ranks=[1]))

@@ -129,7 +129,9 @@ def test_restarted_agent_refuses_a_changed_import(job, write_job, tmp_path):
 
 def test_restarted_machine_compares_the_repeated_step_in_full(machines):
     names = ["replay", "code", "args", "dataset", "seed", "batch_size", "shuffle", "arithmetic"]
-    options = [*(f"--allow-change={name}" for name in names), "--checkpoint-steps=4", "--", "state"]
+    options = [*(f"--allow-change={name}" for name in names), "--checkpoint-steps=4"]
+    # With an extra agent, the job could end before the restarted machine has joined it.
+    options += ["--no-pack-ranks", "--", "state"]
     target = "verified_jobs.py:depend_on_process"
     machines.hold_at("step-5")
     machines.start(range(3), "--create", *options, job=target)

@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from stepmark.reader.run_directory import LAUNCH_NAME
 from tests.cluster.acceptance.support import (
     JOB_DIRECTORY,
     STEP_COUNT,
@@ -52,7 +53,7 @@ def test_collectives_arguments_requests_and_finish(job):
 def test_status_and_output_never_go_backwards(job, expected_output):
     job.hold_at("step-4")
     cluster = job.start(checkpoint_steps=3, spares=1, coordinators=2, storage_nodes=5)
-    # The run command has not yet written its files.
+    wait_until((cluster.run_dir / LAUNCH_NAME).exists, cluster.read_log)
     statuses = [json.loads(job.call("status", "--json").stdout)]
     is_done = threading.Event()
 

@@ -18,9 +18,12 @@ def machines(tmp_path):
     machines.kill()
 
 
-def finish_job(machines, *options, storage_indexes=range(3)):
+def finish_job(machines, *options, storage_indexes=range(3), has_spares=True):
+    """Without spares, the first storage machine has the rank, and so a fragment of each object."""
     machines.start(range(min(storage_indexes)), *OPTIONS, *options, "--no-storage", workers=1)
-    machines.start(storage_indexes, *OPTIONS, *options, workers=1)
+    for index in storage_indexes:
+        agent_count = int(has_spares or index == storage_indexes[0])
+        machines.start([index], *OPTIONS, *options, "--agents", agent_count, workers=1)
     wait_until_served(machines)
 
 
@@ -30,7 +33,10 @@ def wait_until_served(machines):
 
 
 def restart_other_machines(machines, *options):
-    """Return the index of the leader's machine, once each new command waits for it."""
+    """Return the index of the leader's machine, once each new command waits for it.
+
+    The others exit 0 only if they do not have all fragments of an object.
+    """
     nodes = machines.wait_for_status(lambda status: status["has_quorum"])["nodes"]
     [leader_index] = [machines.hosts.index(node["address"][0]) for node in nodes if node["leader"]]
     indexes = sorted(machines.processes.keys() - {leader_index})
@@ -53,13 +59,14 @@ def start_waiting_machine(machines, index, *options):
 @pytest.mark.parametrize("leader_kind", ["no_target", "keep_serving", "no_storage"])
 def test_extension_runs_once_the_serving_command_has_ended(machines, leader_kind):
     if leader_kind == "no_target":
-        finish_job(machines, "--create")
+        finish_job(machines, "--create", has_spares=False)
         machines.wait(0)
         machines.start(range(3), *OPTIONS, has_target=False)
         wait_until_served(machines)
+    elif leader_kind == "no_storage":
+        finish_job(machines, "--create", "--keep-serving", storage_indexes=range(2, 5))
     else:
-        storage_indexes = range(2, 5) if leader_kind == "no_storage" else range(3)
-        finish_job(machines, "--create", "--keep-serving", storage_indexes=storage_indexes)
+        finish_job(machines, "--create", "--keep-serving", has_spares=False)
     machines.configure(epochs=2)
     leader_index = restart_other_machines(machines)
     machines.wait_for_storage_nodes(machines.processes.keys() - {leader_index})
@@ -71,7 +78,7 @@ def test_extension_runs_once_the_serving_command_has_ended(machines, leader_kind
 
 @pytest.mark.parametrize("options", [(), ("--keep-serving",)])
 def test_waiting_commands_exit_at_sigterm(machines, options):
-    finish_job(machines, "--create", "--keep-serving")
+    finish_job(machines, "--create", "--keep-serving", has_spares=False)
     leader_index = restart_other_machines(machines, *options)
     indexes = machines.processes.keys() - {leader_index}
     for index in indexes:
