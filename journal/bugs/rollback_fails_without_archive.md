@@ -1,4 +1,4 @@
-Status: fixed, except where the deletion leaves an empty directory. No release had it.
+Status: fixed, except where the deletion leaves an empty directory, or the last launch used the archive. No release had it.
 
 # Each rollback exited 75 once the job's archive was deleted
 
@@ -9,4 +9,5 @@ Status: fixed, except where the deletion leaves an empty directory. No release h
   With a real mount, the command exited 75 while it was absent, wrote the note once it was back, and exited 0 after the deletion.
 - **Tests.** `test_rollback_succeeds_if_the_archive_was_deleted` and `test_only_an_empty_or_missing_parent_may_be_unmounted`.
 - **Cost.** An archive that was renamed, a mount point that has files of its own or was removed, and another endpoint without that bucket all give only the warning.
+  That [gave a wrong history](rollback_accepts_absent_mount.md), so the rule now applies only after a launch without that archive.
 - **Left.** An empty directory looks like a mount point, so its case of the first test is an expected failure. Telling them apart needs the file system's identity in the record, which was not tried.

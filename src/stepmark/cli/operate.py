@@ -206,12 +206,16 @@ def _note_rollback(record: ControlRecord, timeout: float) -> int | None:
     Return the archive's newest step, 0 if it needs no note, or None if the note has failed.
     """
     url, archived_step = record.archive.url, 0
+    # No listing proves a deletion, so the job's last launch must also have run without url.
+    options = record.launch.options
+    is_unused = options and options.workers and options.archive_destination != url
+    may_be_deleted = is_unused and record.archive.published_sequence
 
     def write_note() -> None:
         nonlocal archived_step
         archive = Archive(open_external_directory(url, max_retries=2))
         has_record = list_copy_ids(archive.directory.list_sizes(), RECORD_NAME)
-        if not has_record and record.archive.published_sequence and not may_be_unmounted(url):
+        if not has_record and may_be_deleted and not may_be_unmounted(url):
             message = (
                 f"warning: {url} holds no archive, so the rollback is not noted there. If the "
                 "archive is elsewhere, pass --from-step with --from-archive"

@@ -269,6 +269,15 @@ def test_rollback_succeeds_only_once_the_archive_shows_it(directory):
     assert b"rolled back to step" in read_command_output("status", "--archive", "archive")
 
 
+def test_rollback_fails_if_the_archive_of_the_last_launch_is_missing(directory):
+    """Its parent may be the mount point of an absent file system, although that has entries."""
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    run_command(*f"{RUN} 1 --dir run --archive archive {ARGUMENTS}".split())
+    (directory / "archive").rename(directory / "unreachable")
+    result = run_command("rollback", "--dir", "run", "--step", step, check=False)
+    assert result.returncode == 75 and b"Repeat this command" in result.stderr
+
+
 EMPTY_DIRECTORY = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="rollback_fails_without_archive"
 )
@@ -279,6 +288,7 @@ def test_rollback_succeeds_if_the_archive_was_deleted(directory, url):
     step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
     run_command(*f"{RUN} 1 --dir run --archive {url} {ARGUMENTS}".split())
     shutil.rmtree(directory / url)
+    run_command(*f"{RUN} 1 --dir run {ARGUMENTS}".split())
     result = run_command("rollback", "--dir", "run", "--step", step, check=False)
     assert result.returncode == 0 and b"holds no archive" in result.stderr
     assert not (directory / url).exists()
