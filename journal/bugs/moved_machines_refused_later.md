@@ -5,4 +5,4 @@
 - **Cause.** An original counted for as long as it existed, also after the job had written its archive from the new directory.
 - **Fix.** A launcher forgets an original whose last copy to the same URL precedes its own. The archive already refuses that one.
 - **Test.** `test_machines_move_to_other_disks_one_at_a_time`.
-- **Cost.** [A copy can forget an original that only lags](copy_forgets_lagging_original.md).
+- **Cost.** [A copy could forget an original that only lags](copy_forgets_lagging_original.md), and still can after an interrupted launch.

@@ -11,6 +11,7 @@ from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import ControlRecord
 from stepmark.reader.run_directory import (
     DirectoryIdentity,
+    is_copied_directory,
     list_node_directories,
     read_launch_info,
 )
@@ -26,12 +27,16 @@ def find_originals(run_dir: Path) -> dict[DirectoryIdentity, str]:
 
     def read_originals() -> None:
         own = _read_newest_record(run_dir)
+        # Until a copy has run with --archive, a newer published_sequence is from a catch-up.
+        is_copy = is_copied_directory(run_dir)
         for path, inode in candidates:
             with suppress(OSError, StepmarkError):
                 if os.stat(path).st_ino != inode or run_dir.samefile(path):
                     continue
                 record = _read_newest_record(Path(path))
-                if own and record and record.job_id == own.job_id and not _supersedes(own, record):
+                if not (own and record and record.job_id == own.job_id):
+                    continue
+                if is_copy or not _supersedes(own, record):
                     state = record.archive
                     originals[path, inode] = state.url if state.published_sequence else ""
 

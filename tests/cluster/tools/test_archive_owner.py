@@ -234,7 +234,6 @@ def test_machines_move_to_other_disks_one_at_a_time(machines, tmp_path):
         assert read_archive_record(str(archive)).get_committed_step() == step
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy_forgets_lagging_original")
 def test_copy_is_refused_if_the_original_of_one_machine_lags(machines, tmp_path):
     """As after a refused launch, from which that machine's copy has got the newest record."""
     options, lagging = ("--archive", tmp_path / "archive"), tmp_path / machines.hosts[2] / "storage"
