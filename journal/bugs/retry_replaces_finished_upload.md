@@ -12,6 +12,6 @@ Status: fixed
 **Fix.** The attempt remembers each signalled rank that has passed one half. The script then held in 10 of 10 runs under the same load.
 
 **Cost.** If each rank has its own link, the retry takes as long as a new upload, and commits an older step than that would have.
-A rank whose upload begins late may report its previous upload's fraction for one heartbeat, and then no longer causes a replacement.
+It also made [a stale fraction](stale_upload_fraction.md), or [that of a first object](first_object_counts_as_half.md), count for the whole attempt. Both are fixed.
 
 **Test.** `test_upload_that_was_half_done_at_a_notice_outlasts_the_retry_of_an_object`.

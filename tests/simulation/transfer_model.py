@@ -66,7 +66,6 @@ class Transfers:
         self.cancelled.discard(task)
         if self._cluster.links and task in PROGRESS_FIELDS:
             setattr(self._agent.machine, PROGRESS_FIELDS[task], 0)
-            self._agent.machine.upload_fraction *= task != "upload"
 
     def update_holders(self, holders: Iterable[Holder]) -> None:
         self._holders.update((holder.node_id, holder) for holder in holders)

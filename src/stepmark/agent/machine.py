@@ -287,6 +287,8 @@ class AgentMachine:
         if self._library_failure and self._library_failure.generation < directive.launch_generation:
             self._library_failure = None
         has_no_writer = not self._worker.is_fenced(directive)
+        if self.buffers.running_upload is None:  # The node still reads the previous transfer.
+            self.upload_fraction = 0.0
         actions = [
             *self.buffers.reconcile_upload(self._whole_directive, has_no_writer),
             *self.buffers.reconcile_verification(directive, has_no_writer),

@@ -70,19 +70,20 @@ class PartUpload:
                 own_shares.append((plan, index, extents))
         remainder, shares = find_remainder(len(self.part), references), []
         total_size = sum(extents.size for *_, extents in own_shares) + remainder.size + len(output)
+        self.transfer.later_bytes = total_size
         for plan, index, extents in own_shares:
-            self._set_schedule_share(extents.size / total_size)
+            self._begin_object(extents.size, total_size)
             share_key = key._replace(rank=plan.key_number, kind="share")
             share = self._store_extents(extents, share_key, plan.delta_base)
             shares.append((plan.content_index, index, share))
-        self._set_schedule_share(remainder.size / total_size)
+        self._begin_object(remainder.size, total_size)
         if is_compressed := bool(references) and remainder.size <= MAX_COMPRESSED_BYTES:
             own = self._store_compressed(remainder, key)
         else:
             own = self._store_extents(remainder, key, action.delta_base)
         segment = None
         if output:
-            self._set_schedule_share(len(output) / total_size)
+            self._begin_object(len(output), total_size)
             segment = self._store_output(output, self.transfer)
         return PreparedPart(
             action.seal.part_digest,
@@ -106,9 +107,11 @@ class PartUpload:
         stored = self.uploader.upload_object(BlockView(output), key, digest, placement, transfer)
         return OutputSegment(snapshot.output_offset, len(output), stored)
 
-    def _set_schedule_share(self, share: float) -> None:
+    def _begin_object(self, size: int, total_size: int) -> None:
+        self.transfer.starting_bytes = size
+        self.transfer.later_bytes -= size
         if self.transfer.gating:
-            self.transfer.gating.object_share = share
+            self.transfer.gating.object_share = size / total_size
 
     def _locate_contents(self) -> list[tuple[ContentPlan, ExtentList]]:
         if not (sharing := self.action.sharing) or not sharing.contents:

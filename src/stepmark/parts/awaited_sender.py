@@ -109,7 +109,7 @@ class AwaitedSender:
         ]
         """All that it has started, replacements last. The caller closes their connections."""
         self._active = list(self.streams)
-        transfer.planned_bytes += (total_size := sum(stream.size for stream in self.streams))
+        transfer.plan_fragments(total_size := sum(stream.size for stream in self.streams))
         self._total_size = max(1, total_size)
         self._hashers = {stream.number: stream.hasher for stream in self.streams}
         self._range_bytes = choose_range_bytes(code)

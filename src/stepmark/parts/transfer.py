@@ -46,11 +46,20 @@ class Transfer:
     """Of total_bytes, those sent while both ends waited."""
     planned_bytes: int = 0
     """Of the fragments whose upload has started."""
+    starting_bytes: int = 0
+    """The source size of the current object, until planned_bytes has its fragments."""
+    later_bytes: int = 0
+    """The source size of the objects that follow it."""
     repair_key: ObjectKey | None = None
     """See WriteFragment."""
 
     def get_sent_fraction(self) -> float:
-        return min(1.0, self.total_bytes / self.planned_bytes) if self.planned_bytes else 0.0
+        size = self.later_bytes + self.starting_bytes + self.planned_bytes
+        return min(1.0, self.total_bytes / size) if size else 0.0
+
+    def plan_fragments(self, size: int) -> None:
+        self.planned_bytes += size
+        self.starting_bytes = 0
 
     def check_cancelled(self, wait_seconds: float = 0.0) -> None:
         if self.cancelled.wait(wait_seconds):

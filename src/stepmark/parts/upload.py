@@ -202,7 +202,7 @@ class Uploader:
         transfer: Transfer,
     ) -> None:
         is_gated = transfer.gating is not None and code.share_size > ROUND_BYTES
-        transfer.planned_bytes += sum(code.get_fragment_size(stream.number) for stream in streams)
+        transfer.plan_fragments(sum(code.get_fragment_size(stream.number) for stream in streams))
 
         def open_stream(stream: Stream) -> None:
             self._open_stream(
