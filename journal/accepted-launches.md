@@ -30,6 +30,15 @@ A local launcher holds every vote and outlives every node, so it can undo a laun
 before the start, and restores them unless a pin, a commit or an archive copy came between. Files return first and are deleted last, so after a crash every vote has the files that it names. The next launch [completes the undo](bugs/crash_during_undo_blocks_job.md).
 For every other refusal, that would link all fragments at each launch, reuse a generation in the logs, and drop the refusal from `status`, to gain nothing that a command can show.
 
+A second model looked for a way to leave the votes byte for byte, by reading only, and found no safe one:
+
+| Option | Verdict |
+|---|---|
+| Compare the command with the stored record before any node starts | A `node` command has only its own disk, which may lag or hold an uncommitted write, so it could refuse a correct command. Changed code, data and replays show only in ranks that have restored a checkpoint. |
+| Elect in memory, and write the votes at the acceptance | A node that restarts has forgotten its promise, so a paused leader of the previous launch could commit beside the new one. |
+| Write the new votes to other files | The directory still changes. Deleting them after a refusal is the undo above, and an earlier release would ignore the promise. |
+| Undo every refused local launch | It does nothing for `node` commands, and the logs still change. It would put [an undo that has twice blocked a job](bugs/crash_during_undo_blocks_job.md) behind every mistyped command. |
+
 Repairs do not wait for the acceptance, because a set-up may take an hour. So a refused launch of `node` commands that has other machines or domains than the record may move votes and fragments.
 
 `pin` and `rollback` are accepted, and must write. On a local run of 0.5.0 their nodes keep format 6, which has every field that they change. With the real 0.5.0, `checkpoints`,
