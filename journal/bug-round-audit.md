@@ -18,7 +18,7 @@ Commit 1ebadbab has the release's source. These ran on a machine with a load ave
 
 It ends with `damaged beyond repair`, also on bc3e87d5. A repair had moved one of an object's two fragments. The simulator then wiped both committed holders within 2.5 s,
 because `can_lose_fragments` counted the former holder's file. That is the cause of [seed 404045](small-fixes-test.md#seed-404045) too.
-With [a patch](experiments/committed_holders.patch), it omits the second wipe, and the seed passes. The patch is not applied, because it changes the faults of the suite's seeds.
+It now [also counts the committed holders](changed-tests.md#the-simulator-counts-committed-holders), so it omits the second wipe, and both seeds pass.
 
 ## Two failures of CI
 

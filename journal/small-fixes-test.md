@@ -22,7 +22,7 @@ The simulator caused more loss than the job tolerates. This is no bug of the pro
 | 10.0 s | Host 6 is wiped, although the part has no redundancy left. | 1 |
 
 No leader logged an event between a power cut at 6.2 s and the last wipe. `can_lose_fragments` counted the file that host 5 had not yet deleted, which no record names.
-With a patch that also checks `checker.live_objects`, the seed passes. The patch is not applied, because it can change the faults of the suite's seeds.
+It now [also checks `checker.live_objects`](changed-tests.md#the-simulator-counts-committed-holders), and the seed passes.
 
 ## Leads
 

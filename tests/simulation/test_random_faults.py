@@ -226,6 +226,11 @@ def test_job_with_local_snapshots_keeps_every_promise_under_random_faults(offset
     assert any(event.name == "trial" for event in events)
 
 
+@pytest.mark.parametrize("seed", [404_045, 303_001_950])
+def test_file_of_a_former_holder_does_not_permit_another_wipe(seed):
+    assert run_seed(seed).error is None
+
+
 def test_job_whose_ranks_move_keeps_every_promise_under_random_faults():
     results = [run_seed(seed) for seed in MOVING_SEEDS[:SEEDS_PER_TEST]]
     assert {result.seed: result.error for result in results if result.error} == {}

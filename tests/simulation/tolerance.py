@@ -29,15 +29,16 @@ def can_lose_fragments(cluster: Cluster, disk: Disk, fragments: Collection[Fragm
     for key in {fragment.key for fragment in fragments} & checker.stored.keys():
         if key not in checker.live_objects and checker.newest.is_attempt_resolved(*key[:2]):
             continue
-        stored = checker.stored[key]
-        remaining_count = sum(
-            node_id in disks
-            and disks[node_id].is_intact(fragment)
-            and not (disks[node_id] is disk and fragment in fragments)
-            for fragment, node_id in stored.list_fragments()
-        )
-        if remaining_count < stored.data_count:
-            return False
+        # A repair may have moved fragments, and no record names a former holder's file.
+        for stored in (checker.stored[key], checker.live_objects.get(key, checker.stored[key])):
+            remaining_count = sum(
+                node_id in disks
+                and disks[node_id].is_intact(fragment)
+                and not (disks[node_id] is disk and fragment in fragments)
+                for fragment, node_id in stored.list_fragments()
+            )
+            if remaining_count < stored.data_count:
+                return False
     return True
 
 
