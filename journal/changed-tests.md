@@ -1195,3 +1195,21 @@ None of these had failed in CI. A model found them by reading, and forced the fi
 
 [Five acceptance tests](bugs/acceptance_tests_assume_quick_starts.md) now enforce the order or the placement that they assumed. No assertion or limit has changed.
 Two have another option, the first launch of the serving tests has no spares, and the wait of `status` for `launch.json` has moved to a unit test.
+
+## The simulator counts committed holders
+
+`can_lose_fragments` now also requires that an object keeps enough of the holders that the newest record names. A model that did not write the change read it, and traced both seeds that it concerns.
+
+| Question | Verdict |
+|---|---|
+| Is the product at fault in seed 303,001,950? | No. The object had a 1+1 code. A repair moved one fragment off a failing disk, and the simulator wiped both committed holders, 2.5 s apart. Seed 404045 lost three holders of a 2+2 code. |
+| Does it weaken a check? | No. It changes no assertion, and omits only a fault that leaves a committed object unreadable. `_check_replacement` still fails a repair whose new holder lacks its fragment. |
+| Does it change the faults of the suite's seeds? | No. In one run of all simulation tests, the old and the new function agreed in each of 3,513 calls. |
+
+That model made three changes of its own, which still need a second reader:
+
+| Test | Change |
+|---|---|
+| `test_rollback_succeeds_if_the_archive_was_deleted` | The job now runs once without the archive before the rollback, as in the original symptom. The earlier case [must exit 75](bugs/rollback_accepts_absent_mount.md), and has its own test. |
+| `test_copy_is_refused_if_the_original_of_one_machine_lags` | It is no longer expected to fail. |
+| The simulator's `start_task` | It no longer resets `upload_fraction`, because [the agent does](bugs/stale_upload_fraction.md). |
