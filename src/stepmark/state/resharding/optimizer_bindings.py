@@ -1,6 +1,6 @@
 """Which parameters an optimizer in `reshard` updates. Its `state_dict` has only their indexes."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from itertools import chain
 from typing import Any
 
@@ -50,23 +50,77 @@ def list_saved_bindings(
     }
 
 
-def check_bindings(old_ranks: list[Bindings], new_ranks: list[Bindings]) -> str | None:
-    """Return a refusal. Parameters that depend on the rank are left to the job's function."""
+def list_rebound_optimizers(structure: Structure, edited: Structure) -> list[str]:
+    """Return the origins of the removed optimizers that steps have given other initial parameters.
+
+    Args:
+        edited: `structure` after `remove_values`, which checks the parameters that steps created.
+    """
+    nodes: list[Any] = structure.nodes
+    origins = []
+    for index, initial_groups in structure.parameter_groups.items():
+        if nodes[index].kind == "optimizer" and edited.nodes[index].kind != "optimizer":
+            groups = (nodes[group[0]].items for group in nodes[nodes[index].items[1][0]].items)
+            saved_groups = [list(map(get_node_index, group)) for group in groups]
+            if saved_groups != initial_groups and structure.origins.keys() >= {
+                *chain(*saved_groups)
+            }:
+                origins.append(structure.origins[index])
+    return origins
+
+
+def describe_rebindings(
+    old_ranks: list[Bindings], new_ranks: list[Bindings], rebound_origins: Iterable[str]
+) -> dict[str, str]:
+    """Describe the parameters of each optimizer that the new ranks may lack, by its origin.
+
+    The names decide if neither list depends on the rank. Otherwise `rebound_origins` do.
+    """
+    descriptions = dict.fromkeys(rebound_origins, "other parameters than before the first step")
     for key, saved_groups in old_ranks[0].items():
         initial_groups = new_ranks[0].get(key, [])
         is_uniform = all(each.get(key) == saved_groups for each in old_ranks)
         is_uniform &= all(each.get(key) == initial_groups for each in new_ranks)
         if not is_uniform or list(map(len, saved_groups)) != list(map(len, initial_groups)):
             continue
-        for saved, initial in zip(chain(*saved_groups), chain(*initial_groups), strict=True):
-            if saved and initial and saved != initial:
+        pairs = list(zip(chain(*saved_groups), chain(*initial_groups), strict=True))
+        if pair := next((pair for pair in pairs if all(pair) and pair[0] != pair[1]), None):
+            descriptions[key] = f"the parameter {pair[0]!r} where the new ranks have {pair[1]!r}"
+        elif all(map(all, pairs)):
+            descriptions.pop(key, None)
+    return descriptions
+
+
+class ReboundOptimizers:
+    """Create it before the job's functions run, which must assign the parameters of each.
+
+    Args:
+        descriptions: The result of `describe_rebindings`.
+        objects: Those of the new process, by origin.
+    """
+
+    def __init__(self, descriptions: dict[str, str], objects: dict[str, Any]) -> None:
+        self._entries = [
+            (origin, description, optimizer, _list_objects(optimizer))
+            for origin, description in descriptions.items()
+            if is_library_instance(optimizer := objects.get(origin), "torch.optim", "Optimizer")
+        ]
+
+    def check_parameters(self) -> str | None:
+        """Return a refusal. A new list counts as assigned, also if it has the same parameters."""
+        for origin, description, optimizer, initial_objects in self._entries:
+            if list(map(id, _list_objects(optimizer))) == list(map(id, initial_objects)):
                 return (
-                    f"the optimizer in state key {key!r} has the parameter {saved!r} where the "
-                    f"new ranks have {initial!r}, but its function in reshard gets only a "
-                    "state_dict. If it is equal on all ranks, list it and its model in "
-                    "replicated_keys instead. Otherwise keep the worker count"
+                    f"the optimizer in state key {origin!r} has {description}, but a function in "
+                    "reshard gets only a state_dict. If it is equal on all ranks, list it and its "
+                    "model in replicated_keys instead. Otherwise let the function assign a new "
+                    'list to param_groups[index]["params"] on each rank'
                 )
-    return None
+        return None
+
+
+def _list_objects(optimizer: Any) -> list[Any]:
+    return [v for group in optimizer.param_groups for v in (group["params"], *group["params"])]
 
 
 def _name_parameters(objects: dict[str, Any]) -> dict[int, str]:

@@ -24,8 +24,10 @@ from stepmark.state.resharding.generators import (
 from stepmark.state.resharding.module_flags import ModuleFlags
 from stepmark.state.resharding.old_values import OldValues
 from stepmark.state.resharding.optimizer_bindings import (
-    check_bindings,
+    ReboundOptimizers,
+    describe_rebindings,
     list_initial_bindings,
+    list_rebound_optimizers,
     list_saved_bindings,
 )
 from stepmark.state.resharding.parts import OldParts, OldSnapshot
@@ -33,6 +35,7 @@ from stepmark.state.resharding.rank_values import assign_value, find_live_entry,
 from stepmark.state.resharding.request import ResizeContext
 from stepmark.state.snapshot.format import Structure
 from stepmark.state.snapshot.origins import Origins
+from stepmark.state.snapshot.paths import ATTRIBUTES, is_subpath
 
 if TYPE_CHECKING:
     from stepmark.state.resharding.gradients import GradientGuard
@@ -81,8 +84,14 @@ class Resize:
                 self._old_generators, self._new_generators, self._seed_functions
             )
         )
-        bindings = ([each["bindings"] for each in ranks] for ranks in (summaries, reports))
-        self._raise_refusal(check_bindings(*bindings))
+        rebindings = describe_rebindings(
+            [summary["bindings"] for summary in summaries],
+            [report["bindings"] for report in reports],
+            (origin for summary in summaries for origin in summary["rebound_optimizers"]),
+        )
+        self._rebindings = {o: text for o, text in rebindings.items() if not self._is_declared(o)}
+        paths = {path for summary in summaries for path in summary["changed_attributes"]}
+        self._changed_attributes = [path for path in paths if not self._is_declared(path)]
         self.cursors: list[object] = [summary["cursor"] for summary in summaries]
         self.resharded_keys = list(self._kept_origins)
         kinds = (item for summary in summaries for item in summary["gradient_kinds"].items())
@@ -112,6 +121,7 @@ class Resize:
         restored = {o for index, o in origins if structure.nodes[index].kind != "reference"}
         objects = self._origins.objects  # An object may have another first key path here.
         restored |= {self._origins.find_path(objects[o]) or o for o in restored if o in objects}
+        optimizers = ReboundOptimizers(self._rebindings, objects)
         for key, kept_origins in self._kept_origins.items():
             container, entry_key = find_live_entry(state, key)
             self._module_flags[0].apply_to(key, container[entry_key])
@@ -119,6 +129,16 @@ class Resize:
             assign_value(state, key, self._functions[key](old), self._origins, kept_origins)
             if guard:
                 guard.add_value(key, container[entry_key], self._gradient_kinds, restored)
+        self._raise_refusal(optimizers.check_parameters())
+        if paths := self._changed_attributes:
+            from stepmark.state.resharding.dropped_attributes import check_changed_attributes
+
+            self._raise_refusal(check_changed_attributes(paths, state, self._origins))
+
+    def _is_declared(self, path: str) -> bool:
+        """Whether `path` lies in an attribute that is in `process_local`."""
+        names = (name for name in self._process_local if ATTRIBUTES in name)
+        return any(is_subpath(f"state/{path}", name) for name in names)
 
     def _raise_refusal(self, refusal: str | None) -> None:
         if refusal:
@@ -172,16 +192,24 @@ class Resize:
     def _describe_removed_values(self, edited: OldSnapshot) -> dict[str, Any]:
         """Cover the nodes that `remove_values` has replaced in `edited`."""
         if not self._functions or "torch" not in sys.modules:
-            return {"gradient_kinds": {}, "bindings": {}}
+            fields = ("gradient_kinds", "bindings", "rebound_optimizers", "changed_attributes")
+            return {field: {} for field in fields}
+        from stepmark.state.resharding.dropped_attributes import list_changed_attributes
         from stepmark.state.resharding.gradients import classify_gradients
 
         snapshot = self._open_snapshot(edited.rank)
         pairs = enumerate(zip(snapshot.structure.nodes, edited.structure.nodes, strict=False))
         kinds = classify_gradients(snapshot, [i for i, (a, b) in pairs if a.kind != b.kind])
+        objects = self._origins.objects
         bindings = list_saved_bindings(
-            snapshot.structure, edited.structure, self._functions, self._origins.objects
+            snapshot.structure, edited.structure, self._functions, objects
         )
-        return {"gradient_kinds": kinds, "bindings": bindings}
+        return {
+            "gradient_kinds": kinds,
+            "bindings": bindings,
+            "rebound_optimizers": list_rebound_optimizers(snapshot.structure, edited.structure),
+            "changed_attributes": list_changed_attributes(snapshot, edited.structure, objects),
+        }
 
     def _remove_values(self, snapshot: OldSnapshot) -> dict[str, set[str]]:
         self._module_flags[snapshot.rank] = ModuleFlags(snapshot, self._functions)

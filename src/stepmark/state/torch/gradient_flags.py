@@ -79,7 +79,9 @@ class GradientFlags:
                 continue
             new = _list_trained_ids(map(objects.get, group) for group in groups)
             restored = _list_trained_ids(group["params"] for group in objects[origin].param_groups)
-            if (saved_groups := structure.parameter_groups.get(index)) is None:
+            if structure.nodes[index].kind == "reference":
+                is_kept = True  # It is in `reshard`, so only its function has changed the groups.
+            elif (saved_groups := structure.parameter_groups.get(index)) is None:
                 is_kept = new == restored[: len(new)]  # Steps may have added the others.
             else:
                 names = ([structure.origins.get(i, "") for i in group] for group in saved_groups)

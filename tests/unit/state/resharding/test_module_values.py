@@ -416,9 +416,6 @@ def test_optimizer_in_reshard_is_refused_if_steps_have_given_it_other_parameters
     resize_ranks(parts, 3, create_state, replicated_keys=["model", "optimizer"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="reshard_loses_optimizer_bindings"
-)
 def test_optimizer_of_the_rank_is_refused_if_steps_have_given_it_other_parameters():
     parts = save_ranks(2, create_partitioned_state, select_other_parameters)
     with pytest.raises(MismatchError):
@@ -468,9 +465,6 @@ def test_tensor_beside_a_parameter_in_an_attribute_is_named_if_steps_have_change
         resize_model(lambda model: model.averages[0][1].add_(1))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="reshard_resets_inner_optimizer"
-)
 def test_number_beside_a_parameter_in_an_attribute_is_named():
     def halve_rate(state, *_):
         state["model"].optimizer.param_groups[0]["lr"] /= 2
