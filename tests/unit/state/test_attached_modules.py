@@ -283,6 +283,17 @@ def test_changed_submodules_add_no_call_of_state_dict(change_state, is_exported,
     assert call_counts[0] == call_counts[1] > 0
 
 
+def test_returned_module_with_its_own_key_adds_no_call_of_state_dict():
+    state = create_state(True)
+    state["exporter"] = exporter = export_module(state["heads"])
+    loop_state = track_state(state)
+    select_head_once(state, 1)
+    cls = type(exporter)
+    with mock.patch.object(cls, "state_dict", autospec=True, side_effect=cls.state_dict) as method:
+        loop_state.capture_snapshot(None)
+    assert method.call_count == 1
+
+
 @pytest.mark.parametrize("change_state", [select_head, share_new_module, append_and_extend_heads])
 def test_steps_may_share_a_module_that_only_a_state_dict_returns(change_state):
     def run_job(worker):
@@ -370,7 +381,6 @@ def check_heads_job(change_state, wrap_heads):
     check_job(run_job, step_count=4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="module_without_key_is_unlisted")
 def test_step_may_delete_the_key_of_a_module_that_a_state_dict_returns():
     def delete_key_and_share_layer(state, model, heads):
         del state["heads"]

@@ -31,6 +31,7 @@ from stepmark.state.snapshot.format import (
     Node,
     Structure,
     Value,
+    list_reachable,
 )
 from stepmark.state.snapshot.functions import compute_function_digests
 from stepmark.state.snapshot.graph import Graph
@@ -101,6 +102,7 @@ class Origins:
         self._initial_functions = {
             compute_function_key(value): value for value in self.attributes.opaque_objects.values()
         }
+        self._returned_origins = set(map(self.find_path, _list_returned_modules(graph)))
         self._initial_submodules: dict[str | None, Any] = {}
         for node, value in zip(graph.nodes, graph.objects, strict=True):
             if node.kind == "module":
@@ -191,9 +193,13 @@ class Origins:
 
     def _list_roots(self) -> list[Any]:
         """A `state_dict` may have a collective, and only this rank may need the roots."""
-        graph = Graph("target")
-        graph.calls_state_dict = self._has_nested_owners
-        return [owner.root for owner in Target(self._state, graph).graph.owners]
+        if not self._has_nested_owners:
+            graph = Graph("target")
+            graph.calls_state_dict = False
+            roots = [owner.root for owner in Target(self._state, graph).graph.owners]
+            if self._returned_origins.issubset(map(self.find_path, roots)):
+                return roots
+        return [owner.root for owner in Target(self._state).graph.owners]
 
     def _find_equal_function(self, value: Any) -> Any:
         """Return the initial function or partial that can replace `value`, or else `value`."""
@@ -355,6 +361,16 @@ class Origins:
             or callable(entry[2])
             or identity in graph.opaque_references
         }
+
+
+def _list_returned_modules(graph: Graph) -> list[Any]:
+    """Return the modules that the state_dict of another object has."""
+    nodes: list[Any] = graph.nodes
+    if not any(node.kind == "module" for node in nodes):
+        return []
+    values = (node.items[0] for node in nodes if node.kind in STATE_DICT_KINDS)
+    indexes = list_reachable(nodes, [value for value in values if type(value) is tuple])
+    return [graph.objects[index] for index in indexes if nodes[index].kind == "module"]
 
 
 def name_code(job_code: Iterable[Any]) -> dict[str, Any]:
