@@ -364,11 +364,11 @@ class LoopState:
         structure.library_settings = self._settings.list_changes()
         structure.started_loaders = list_started_loaders(self._loaders)
         owners = self._origins.list_owners(graph)
-        callables = list_callables(owners)
         saved_objects = itertools.chain(
             graph.objects, self._origins.attributes.opaque_objects.values()
         )
         structure.hook_layouts = self._hook_tables.describe_layouts(owners, saved_objects)
+        callables = list_callables(owners)  # After the layouts, which may collect garbage.
         self.named_code = (
             self.code_finder.list_names(structure) if structure.hook_layouts else self.named_code
         )

@@ -259,6 +259,32 @@ def test_hook_is_restored_if_only_garbage_holds_its_handle(request):
     assert LocalWorker(3, [1]).run_job(run_job) == 1
 
 
+def keep_output(module, inputs, output):
+    return output
+
+
+class HookGuard:
+    def __init__(self, module):
+        self.handle, self.cycle = module.register_forward_hook(keep_output), self
+
+    def __del__(self):
+        self.handle.remove()
+
+
+def test_finalizer_may_remove_a_hook_during_a_snapshot(request):
+    def run_job(worker):
+        model = nn.Linear(2, 2)
+        for step in worker.steps({"model": model}):
+            if step == 0:
+                model.handle = model.register_forward_hook(double_output)
+                HookGuard(model)
+        return len(model._forward_hooks)
+
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    assert LocalWorker(3, [1]).run_job(run_job) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="second_equal_hook_replaces_restored")
 def test_first_step_may_add_a_hook_for_the_second_time():
     def run_job(worker):

@@ -76,21 +76,17 @@ class HookTables:
 
         A handle that is not in `saved_objects` cannot remove a restored hook, so it prevents that.
         """
-        layouts, handle_counts, is_collected = {}, None, False
-        for path in filter(owners.__contains__, self._initial | _select_hooked_modules(owners)):
-            module = owners[path]
-            initial, tables = self._initial.get(path, _NO_TABLES), _read_tables(module)
-            names = [n for n in tables if [*tables[n].items()] != [*initial[n].items()]]
-            if names and handle_counts is None:
-                handle_counts = _count_handles(saved_objects)
-            layout = {n: self._describe_table(module, n, tables[n], initial[n]) for n in names}
-            if handle_counts is not None and layout and None not in layout.values():
-                live_tables = [vars(module)[name] for name in names]
-                if not (is_collected or _are_handles_saved(live_tables, handle_counts)):
-                    gc.collect()  # Garbage, such as an earlier snapshot's graph, may hold one.
-                    is_collected = True
-                if _are_handles_saved(live_tables, handle_counts):
-                    layouts[path] = {name: entries or [] for name, entries in layout.items()}
+        layouts = self._read_layouts(owners)
+        handle_counts = _count_handles(saved_objects) if layouts else Counter[int]()
+
+        def is_restorable(path: str) -> bool:
+            tables = [vars(owners[path])[name] for name in layouts[path]]
+            return _are_handles_saved(tables, handle_counts)
+
+        if not all(map(is_restorable, layouts)):
+            gc.collect()  # Garbage, such as an earlier snapshot's graph, may hold a handle.
+            layouts = self._read_layouts(owners)  # A finalizer may have removed a hook.
+        layouts = {path: layouts[path] for path in filter(is_restorable, layouts)}
         self._added_hooks = {
             _name_hook(path, name, entry): (table, _unwrap_hook(table[entry.hook_id]))
             for path, saved_layout in layouts.items()
@@ -177,6 +173,17 @@ class HookTables:
                 else:
                     restored.table[restored.hook_id] = restored.hook
         self.restored_hooks = []
+
+    def _read_layouts(self, owners: dict[str, Any]) -> dict[str, HookLayout]:
+        layouts = {}
+        for path in filter(owners.__contains__, self._initial | _select_hooked_modules(owners)):
+            module = owners[path]
+            initial, tables = self._initial.get(path, _NO_TABLES), _read_tables(module)
+            names = [n for n in tables if [*tables[n].items()] != [*initial[n].items()]]
+            layout = {n: self._describe_table(module, n, tables[n], initial[n]) for n in names}
+            if layout and None not in layout.values():
+                layouts[path] = {name: entries or [] for name, entries in layout.items()}
+        return layouts
 
     def _describe_table(
         self, module: Any, name: str, table: _Table, initial: _Table
