@@ -25,6 +25,8 @@ Both jobs read the same batches. A loader process already imported PyTorch befor
 Other libraries of the job, such as Transformers, are therefore still imported in each epoch, and `multiprocessing.set_forkserver_preload` can name them.
 
 **Test.** `test_fork_server_preloads_torch_but_no_file_of_the_job` in `tests/unit/worker/test_program.py`. The cluster test is unchanged.
+Alone on three cores it takes 50 s instead of 102, and its longest wait 16 s instead of 29, in one run each. A job with random augmentation in two
+loader processes has the same output on 0.5.0, on this release, and when this release resumes it from 0.5.0.
 
 **Cost.** The server holds PyTorch in memory. Its other children, such as a pool's, inherit PyTorch too, as in a plain script. A pool's initializer
 that sets `OMP_NUM_THREADS` before its first import of PyTorch comes too late.
