@@ -12,6 +12,7 @@ Status: fixed
 **Fix.** The attempt remembers each signalled rank that has passed one half. The script then held in 10 of 10 runs under the same load.
 
 **Cost.** If each rank has its own link, the retry takes as long as a new upload, and commits an older step than that would have.
+The held upload then follows. With a notice at 60% and two restarted holders, the command left after 2.5 and 2.7 uploads, [against 1.3 before](../client-history-test.md#a-notice-and-a-retried-object).
 It also made [a stale fraction](stale_upload_fraction.md), or [that of a first object](first_object_counts_as_half.md), count for the whole attempt. Both are fixed.
 
 **Test.** `test_upload_that_was_half_done_at_a_notice_outlasts_the_retry_of_an_object`.

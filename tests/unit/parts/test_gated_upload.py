@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -14,9 +15,11 @@ import pytest
 from stepmark.errors import CorruptionError
 from stepmark.parts import gated_sender, streams
 from stepmark.parts.blocks import BlockView
+from stepmark.parts.coding import ErasureCode
 from stepmark.parts.download import allocate_buffer, download_object
 from stepmark.parts.messages import CREDIT_BYTES, MIN_WINDOW_SIZE
 from stepmark.parts.transfer import Gating, Transfer, TransferError
+from stepmark.protocol.agent import Holder
 from stepmark.protocol.gate import Gate, GatePoller, create_gate
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.fragment_batches import FragmentBatch, encode_keys
@@ -249,3 +252,23 @@ def test_parity_is_encoded_only_a_little_ahead_of_its_slowest_stream(upload, mon
     wait_until(lambda: upload.transfer.total_bytes == 3 * FRAGMENT_BYTES + (1 << 20))
     upload.gates[5].open()
     upload.check_result()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="gated_read_past_end")
+def test_last_stream_fails_after_all_stripes_were_read_ahead():
+    """The holder grants no credit. A notice then lifts the rate, and the stream is dropped."""
+    view = BlockView(memoryview(DATA)[: CREDIT_BYTES + 1])
+    transfer = Transfer(JOB_ID, 1e9, Gating(Gate(create_gate(1)), time.monotonic() + 1e6))
+    connection, holder_connection = socket.socketpair()
+    stream = streams.Stream(0, Holder(1, "storage-1", None), connection)
+    sender = gated_sender.GatedSender(ErasureCode(view, 1, 2), [stream], transfer)
+
+    def drop_stream_after_last_stripe():
+        if sender._read_offset >= view.size:
+            transfer.bytes_per_second = None
+            stream.close_with_error(streams.SlowStreamError())
+
+    transfer.check_cancelled = drop_stream_after_last_stripe
+    with connection, holder_connection:
+        sender.send_fragments(limit=None, spare_count=1)
+    assert isinstance(stream.error, streams.SlowStreamError)
