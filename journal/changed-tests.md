@@ -1213,3 +1213,8 @@ That model made three changes of its own, which still need a second reader:
 | `test_rollback_succeeds_if_the_archive_was_deleted` | The job now runs once without the archive before the rollback, as in the original symptom. The earlier case [must exit 75](bugs/rollback_accepts_absent_mount.md), and has its own test. |
 | `test_copy_is_refused_if_the_original_of_one_machine_lags` | It is no longer expected to fail. |
 | The simulator's `start_task` | It no longer resets `upload_fraction`, because [the agent does](bugs/stale_upload_fraction.md). |
+
+## The test of compaction
+
+`test_output_is_compacted_and_retired_fragments_are_deleted` [had more work the slower its host was](bugs/compaction_test_grows_with_load.md). Its job now waits for a permit once 16 steps are uncommitted,
+which changes its workload only on a slow host. Its assertions and timeouts are unchanged, and the job still steps during the merge.

@@ -10,6 +10,8 @@ import numpy as np
 import xxhash
 
 import stepmark
+from stepmark.worker.machine import WorkerPhase
+from stepmark.worker.worker import get_session
 
 PAGE_WORDS = 512
 
@@ -24,6 +26,8 @@ class JobSettings:
     """State that never changes, in addition to state_bytes."""
     output_bytes: int = 0
     """Random bytes that each step emits in addition to its digest."""
+    max_uncommitted_steps: int | None = None
+    """With so many, a step waits for a permit. It bounds the output segments on a slow host."""
     slow_ranks: tuple[int, ...] = ()
     slow_steps: tuple[int, ...] = ()
     slow_seconds: float = 0.0
@@ -57,6 +61,14 @@ def hang_if_requested(settings, rank):
         time.sleep(float(request.rename(request.with_suffix(".fired")).read_text()))
 
 
+def limit_uncommitted_steps(worker, step_count):
+    session = get_session(worker)
+    machine = session.machine
+    is_ahead = machine.step - (machine.committed_step or 0) >= step_count
+    if is_ahead and machine.phase in (WorkerPhase.READY, WorkerPhase.COMMITTING):
+        session.wait_until(machine.has_unused_permit)
+
+
 def train(worker):
     settings = JobSettings(**json.loads(worker.args[0]))
     state = {"values": create_values(settings, worker.rank)}
@@ -68,5 +80,7 @@ def train(worker):
         is_slow = worker.rank in settings.slow_ranks and batch.step in settings.slow_steps
         time.sleep(settings.slow_seconds if is_slow else settings.step_seconds)
         hang_if_requested(settings, worker.rank)
+        if settings.max_uncommitted_steps:
+            limit_uncommitted_steps(worker, settings.max_uncommitted_steps)
         total = worker.all_reduce(state["values"][:1].copy())
         worker.emit(apply_step(settings, state["values"], total, batch.step))

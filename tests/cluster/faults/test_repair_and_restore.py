@@ -46,7 +46,9 @@ def test_verify_reports_damage_and_starts_its_repair(scenario):
 
 
 def test_output_is_compacted_and_retired_fragments_are_deleted(scenario):
-    scenario.configure_job(output_bytes=OUTPUT_SEGMENT_BYTES, state_bytes=1 << 14)
+    scenario.configure_job(
+        output_bytes=OUTPUT_SEGMENT_BYTES, state_bytes=1 << 14, max_uncommitted_steps=16
+    )
     scenario.launch(workers=1, checkpoint_steps=1, storage_nodes=3)
     scenario.wait_for_event("rewrite", kind="output", sources=8)
     scenario.stop_and_check(redundancy=1)
