@@ -81,6 +81,8 @@ class GatedSender(ObjectSender):
         """Send a chunk or read a stripe, if either may happen now. Return the seconds to wait."""
         # The stream that is furthest behind has the fewest chances, so it goes first.
         streams = sorted(self._list_unfinished(), key=self._get_schedule_offset)
+        if not streams and self._read_offset >= self._code.share_size:
+            return 0.0
         offset = min([self._read_offset, *map(self._get_schedule_offset, streams[:1])])
         if (seconds := self._get_deadline(offset) - time.monotonic()) <= 0:
             self._start_time += max(0.0, -seconds - MAX_LAG_SECONDS)

@@ -254,7 +254,6 @@ def test_parity_is_encoded_only_a_little_ahead_of_its_slowest_stream(upload, mon
     upload.check_result()
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="gated_read_past_end")
 def test_last_stream_fails_after_all_stripes_were_read_ahead():
     """The holder grants no credit. A notice then lifts the rate, and the stream is dropped."""
     view = BlockView(memoryview(DATA)[: CREDIT_BYTES + 1])
