@@ -8,7 +8,7 @@ import pytest
 
 pytest.register_assert_rewrite("tests.cluster.harness")
 
-from tests import fast_tier  # noqa: E402
+from tests import cpu_admission, fast_tier  # noqa: E402
 from tests.cluster.harness import Cluster  # noqa: E402
 from tests.s3_server import s3_server as s3_server  # noqa: E402
 
@@ -77,10 +77,12 @@ def pytest_collection_finish():
     gc.freeze()
 
 
-@pytest.hookimpl(wrapper=True)
-def pytest_runtest_protocol():
-    """Leave the next test no finalizers to run, and few objects for Worker.steps to scan."""
+@pytest.hookimpl(wrapper=True, tryfirst=True)  # Before pytest-timeout starts its timer.
+def pytest_runtest_protocol(item):
+    if cpu_admission.is_delayed(item):
+        cpu_admission.wait_for_idle_core()
     result = yield
+    # Leave the next test no finalizers to run, and few objects for Worker.steps to scan.
     gc.collect()
     if len(gc.get_objects()) > MAX_UNFROZEN_OBJECTS:  # Such as a library that a test has imported.
         gc.freeze()
