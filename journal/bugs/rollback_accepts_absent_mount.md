@@ -9,4 +9,4 @@ Status: fixed for the archive of the job's last launch. 0.5.0 notes no rollback 
 - **Test.** `test_rollback_fails_if_the_archive_of_the_last_launch_is_missing`.
 - **Cost.** If the archive of the last launch was really deleted, the job is rolled back and the command exits 75. 0.5.0 exits 0.
 - **Left.** An archive that the job has stopped using, behind an absent mount whose mount point has entries, still gives only the warning. Undoing the earlier fix would close that,
-  but each rollback of a job that has dropped and deleted its archive would then exit 75 for ever.
+  but each rollback of a job that has dropped and deleted its archive would then exit 75 for ever. `test_rollback_fails_if_an_unused_archive_is_behind_an_absent_mount` is the expected failure.

@@ -278,6 +278,17 @@ def test_rollback_fails_if_the_archive_of_the_last_launch_is_missing(directory):
     assert result.returncode == 75 and b"Repeat this command" in result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rollback_accepts_absent_mount")
+def test_rollback_fails_if_an_unused_archive_is_behind_an_absent_mount(directory):
+    step = json.loads(read_command_output("checkpoints", "--dir", "run", "--json"))[0]["step"]
+    run_command(*f"{RUN} 1 --dir run --archive mount/archive {ARGUMENTS}".split())
+    run_command(*f"{RUN} 1 --dir run {ARGUMENTS}".split())
+    (directory / "mount").rename(directory / "unreachable")
+    (directory / "mount" / "backup").mkdir(parents=True)  # An entry of the mount point itself.
+    result = run_command("rollback", "--dir", "run", "--step", step, check=False)
+    assert result.returncode == 75 and b"Repeat this command" in result.stderr
+
+
 EMPTY_DIRECTORY = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="rollback_fails_without_archive"
 )
