@@ -10,6 +10,7 @@ Status: fixed after a refused launch, and open after an interrupted one. 0.5.0 r
   So a refused launch, a serving command and a launch without an archive all keep the originals. The tester's script now holds.
 - **Tests.** `test_copy_is_refused_if_the_original_of_one_machine_lags`, and `tests/unit/launch/test_originals.py`.
 - **Cost.** A machine that has moved, and has missed each launch with `--archive` since, still counts as a copy at the next move. Renaming its old directory ends that.
+  At first, [a restored backup also counted the directories of earlier moves](restored_backup_counts_old_disks.md).
 - **Open.** A command with `--archive` that is killed or interrupted before its refusal does not put `launch.json` back. A clone of a volume has its original's inode, so it does not count as a copy either.
   Either forgets its original after a catch-up. `test_copy_that_is_killed_before_its_refusal_keeps_its_original` is the expected failure.
 

@@ -11,7 +11,7 @@ from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import ControlRecord
 from stepmark.reader.run_directory import (
     DirectoryIdentity,
-    is_copied_directory,
+    LaunchInfo,
     list_node_directories,
     read_launch_info,
 )
@@ -24,11 +24,17 @@ READ_TIMEOUT_SECONDS = 5.0
 def find_originals(run_dir: Path) -> dict[DirectoryIdentity, str]:
     """Return each original that can continue run_dir's job, and the archive it has written."""
     originals: dict[DirectoryIdentity, str] = {}
+    try:
+        info = read_launch_info(run_dir)
+    except (UsageError, OSError):
+        return {}
+    directories = _list_candidates(info)
+    # No launch with --archive has followed the copy from these, so only a catch-up can have
+    # raised published_sequence.
+    sources = directories if info.is_copy else directories[-1:]
 
     def read_originals() -> None:
         own = _read_newest_record(run_dir)
-        # Until a copy has run with --archive, a newer published_sequence is from a catch-up.
-        is_copy = is_copied_directory(run_dir)
         for path, inode in candidates:
             with suppress(OSError, StepmarkError):
                 if os.stat(path).st_ino != inode or run_dir.samefile(path):
@@ -36,11 +42,11 @@ def find_originals(run_dir: Path) -> dict[DirectoryIdentity, str]:
                 record = _read_newest_record(Path(path))
                 if not (own and record and record.job_id == own.job_id):
                     continue
-                if is_copy or not _supersedes(own, record):
+                if (path, inode) in sources or not _supersedes(own, record):
                     state = record.archive
                     originals[path, inode] = state.url if state.published_sequence else ""
 
-    if candidates := [entry for entry in _list_candidates(run_dir) if entry[0] != str(run_dir)]:
+    if candidates := [entry for entry in directories if entry[0] != str(run_dir)]:
         wait([DiskThread().run_call(read_originals)], READ_TIMEOUT_SECONDS)
     return originals.copy()
 
@@ -51,11 +57,7 @@ def _supersedes(own: ControlRecord, original: ControlRecord) -> bool:
     return is_newer and own.archive.url == original.archive.url
 
 
-def _list_candidates(run_dir: Path) -> tuple[DirectoryIdentity, ...]:
-    try:
-        info = read_launch_info(run_dir)
-    except (UsageError, OSError):
-        return ()
+def _list_candidates(info: LaunchInfo) -> tuple[DirectoryIdentity, ...]:
     if info.directories or not info.is_local or info.directory_inode is None:
         return info.directories
     return ((os.path.dirname(info.token_file), info.directory_inode),)  # Of an earlier release.

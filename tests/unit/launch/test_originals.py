@@ -52,6 +52,19 @@ def test_moved_directory_forgets_its_original_once_it_has_written_the_archive(co
     assert not find_originals(copy_directory)
 
 
+@pytest.mark.parametrize("name", ["copy", "third"], ids=["restored backup", "second move"])
+def test_copy_of_a_moved_directory_forgets_the_first_original(copy_directory, name):
+    record_launch(copy_directory, has_archive=True)
+    write_record(copy_directory, 20)
+    backup = shutil.copytree(copy_directory, copy_directory.with_name("backup"))
+    assert [path for path, _ in find_originals(backup)] == [str(copy_directory)]
+    shutil.rmtree(copy_directory)
+    run_dir = backup.rename(copy_directory.with_name(name))
+    assert not find_originals(run_dir)
+    record_launch(run_dir, has_archive=False)
+    assert not find_originals(run_dir)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy_forgets_lagging_original")
 def test_copy_that_is_killed_before_its_refusal_keeps_its_original(copy_directory):
     write_record(copy_directory, 10)
