@@ -1218,3 +1218,8 @@ That model made three changes of its own, which still need a second reader:
 
 `test_output_is_compacted_and_retired_fragments_are_deleted` [had more work the slower its host was](bugs/compaction_test_grows_with_load.md). Its job now waits for a permit once 16 steps are uncommitted,
 which changes its workload only on a slow host. Its assertions and timeouts are unchanged, and the job still steps during the merge.
+
+## A machine that misses a refusal
+
+`refuse_machines` of `test_refused_upgrade.py` [timed out if one machine started late](bugs/late_machine_misses_refused_upgrade.md). It now pauses three launchers until the other two machines have exited.
+The options, the five exit codes and the comparisons of files are unchanged. The five launchers no longer exit at the same time.
