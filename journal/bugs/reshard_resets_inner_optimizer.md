@@ -17,7 +17,7 @@ It refuses only after the functions have run, and only if the attribute is still
 missed a changed set, whose order follows the values of its tensors.
 
 **Left.** An outline does not say which parameter a container had, so exchanging one for another is not seen outside an optimizer.
-A function that restores only a part of the attribute counts as restoring it.
+A function that restores only a part of the attribute, or restores it on only one rank, counts as restoring it.
 
 **Tests.** `test_optimizer_in_an_attribute_of_a_module_in_reshard_is_named`, `test_number_beside_a_parameter_in_an_attribute_is_named` and `tests/unit/state/resharding/test_dropped_values.py`,
 whose `test_other_parameter_in_a_list_of_the_same_length_is_named` is expected to fail. A job that had wrong weights is refused, also from a checkpoint of 0.5.0,

@@ -100,19 +100,22 @@ def _list_items(outline: Outline) -> list[Any]:
     return unpack_entries(outline.packed, outline.items)[1] if outline.packed else outline.items
 
 
-def check_changed_attributes(paths: Collection[str], state: object, origins: Origins) -> str | None:
-    """Return a refusal if one of `paths` is still as initially after all functions have run."""
+def check_changed_attributes(
+    paths: Collection[str], state: object, origins: Origins
+) -> dict[str, str | None]:
+    """Return a refusal for each of `paths`, or None if the functions have changed its value."""
     graph = Target(state, Graph("initial")).graph
     values = dict(origins.list_attributes(graph))
-    for path in sorted(paths):
+    refusals: dict[str, str | None] = dict.fromkeys(sorted(paths))
+    for path in refusals:
         outliner = Outliner(graph.nodes, graph.get_object, graph.attributes_start)
         if _differs_from(origins.outlines.get(path), outliner.create_outline(values.get(path))):
             continue
-        return (
+        refusals[path] = (
             f'the steps have changed "state/{path}", but the function in reshard gets only the '
             "module's state_dict, which has not restored it. If the module is equal on all ranks, "
             "list it in replicated_keys instead. If that attribute may start afresh, add it to "
             "process_local. Otherwise give it its own key in state, with a function in reshard, "
             "and commit a checkpoint with the old worker count"
         )
-    return None
+    return refusals

@@ -8,6 +8,8 @@ from stepmark.encoding import is_library_instance
 from stepmark.state.resharding.module_nodes import list_parameter_slots
 from stepmark.state.resharding.old_values import find_entry
 from stepmark.state.snapshot.format import Structure, get_node_index
+from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.origins import Target
 
 Bindings = dict[str, list[list[str]]]
 """By key path of an optimizer, the parameter names of each group. An unknown name is empty."""
@@ -106,17 +108,25 @@ class ReboundOptimizers:
             if is_library_instance(optimizer := objects.get(origin), "torch.optim", "Optimizer")
         ]
 
-    def check_parameters(self) -> str | None:
-        """Return a refusal. A new list counts as assigned, also if it has the same parameters."""
+    def check_parameters(self, state: object) -> dict[str, str | None]:
+        """Return a refusal by origin, or None if the functions have assigned or replaced it.
+
+        A new list counts as assigned, also if it has the same parameters.
+        """
+        objects = Target(state, Graph("initial")).list_objects() if self._entries else {}
+        refusals: dict[str, str | None] = {}
         for origin, description, optimizer, initial_objects in self._entries:
+            if is_library_instance(objects.get(origin), "torch.optim", "Optimizer"):
+                optimizer = objects[origin]
+            refusals[origin] = None
             if list(map(id, _list_objects(optimizer))) == list(map(id, initial_objects)):
-                return (
+                refusals[origin] = (
                     f"the optimizer in state key {origin!r} has {description}, but a function in "
                     "reshard gets only a state_dict. If it is equal on all ranks, list it and its "
                     "model in replicated_keys instead. Otherwise let the function assign a new "
                     'list to param_groups[index]["params"] on each rank'
                 )
-        return None
+        return refusals
 
 
 def _list_objects(optimizer: Any) -> list[Any]:

@@ -92,6 +92,7 @@ class Resize:
         self._rebindings = {o: text for o, text in rebindings.items() if not self._is_declared(o)}
         paths = {path for summary in summaries for path in summary["changed_attributes"]}
         self._changed_attributes = [path for path in paths if not self._is_declared(path)]
+        self._has_dropped_changes = bool(rebindings or paths)  # It is equal on all ranks.
         self.cursors: list[object] = [summary["cursor"] for summary in summaries]
         self.resharded_keys = list(self._kept_origins)
         kinds = (item for summary in summaries for item in summary["gradient_kinds"].items())
@@ -129,11 +130,20 @@ class Resize:
             assign_value(state, key, self._functions[key](old), self._origins, kept_origins)
             if guard:
                 guard.add_value(key, container[entry_key], self._gradient_kinds, restored)
-        self._raise_refusal(optimizers.check_parameters())
-        if paths := self._changed_attributes:
-            from stepmark.state.resharding.dropped_attributes import check_changed_attributes
+        if self._has_dropped_changes:
+            self._check_dropped_changes(state, optimizers)
 
-            self._raise_refusal(check_changed_attributes(paths, state, self._origins))
+    def _check_dropped_changes(self, state: object, optimizers: ReboundOptimizers) -> None:
+        """Refuse a change that no rank has restored. The initial value may be right for some."""
+        from stepmark.state.resharding.dropped_attributes import check_changed_attributes
+
+        paths = self._changed_attributes
+        attributes = check_changed_attributes(paths, state, self._origins) if paths else {}
+        reports = self._context.all_gather([optimizers.check_parameters(state), attributes])
+        for refusals in zip(*reports, strict=True):
+            entries = [entry for each in refusals for entry in each.items()]
+            restored = {path for path, refusal in entries if refusal is None}
+            self._raise_refusal(next((r for path, r in entries if path not in restored), None))
 
     def _is_declared(self, path: str) -> bool:
         """Whether `path` lies in an attribute that is in `process_local`."""

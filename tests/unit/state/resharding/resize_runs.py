@@ -61,14 +61,17 @@ def resize_ranks(
     handle_snapshot=lambda _: None,
     **options,
 ):
-    """Return `read_result` of each new rank. A first pass collects what the ranks exchange."""
-    reports, results = [], []
+    """Return `read_result` of each new rank. An earlier pass collects each exchange."""
+    exchanges, results = [], []
 
-    def record_report(report):
-        reports.append(decode_value(memoryview(encode_value(report))))
-        raise ReportSentError
+    def restore_rank(rank, new_reports):
+        def all_gather(report):
+            if reports := next(known_exchanges, None):
+                return reports
+            new_reports.append(decode_value(memoryview(encode_value(report))))
+            raise ReportSentError
 
-    def restore_rank(rank, all_gather):
+        known_exchanges = iter(exchanges)
         with enter_rank(rank, world_size):
             state = create_state(rank, world_size)
             functions = create_functions(rank, world_size)
@@ -82,9 +85,11 @@ def resize_ranks(
             handle_snapshot(write_snapshot(loop_state))
             results.append(read_result(state, rank, world_size))
 
-    for rank in range(world_size):
-        with contextlib.suppress(ReportSentError):
-            restore_rank(rank, record_report)
-    for rank in range(world_size):
-        restore_rank(rank, lambda _: reports)
+    while not results:
+        new_reports = []
+        for rank in range(world_size):
+            with contextlib.suppress(ReportSentError):
+                restore_rank(rank, new_reports)
+        assert world_size in (len(new_reports), len(results))
+        exchanges.append(new_reports)
     return results

@@ -211,6 +211,63 @@ def test_function_must_assign_the_parameters_that_steps_have_changed(location, i
     resize_job(select_parameters, lambda *_: copy_both() | {"model": assign_parameters})
 
 
+class CountingModule(nn.PReLU):
+    def __init__(self):
+        super().__init__()
+        self.slot = Slot(self.weight, 0, [])
+
+    def get_extra_state(self):
+        return self.slot.count
+
+    def set_extra_state(self, count):
+        self.slot.count = count
+
+
+def test_function_may_restore_an_attribute_on_only_one_rank():
+    def create_state(*_):
+        return {"model": CountingModule()}
+
+    def create_functions(rank, _):
+        def add_counts(old):
+            return old[0] | {"_extra_state": sum(s["_extra_state"] for s in old if rank == 1)}
+
+        return {"model": add_counts}
+
+    parts = save_ranks(2, create_state, lambda state, *_: state["model"].set_extra_state(4))
+    states = resize_ranks(parts, 3, create_state, create_functions=create_functions)
+    assert [state["model"].slot.count for state in states] == [0, 8, 0]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_function_may_replace_the_optimizer_or_extend_it_on_one_rank(is_replaced):
+    def create_state(*_):
+        model = nn.Sequential(nn.PReLU(), nn.PReLU())
+        states.append({"model": model, "optimizer": torch.optim.SGD(model[0].parameters())})
+        return states[-1]
+
+    def unfreeze_layer(state, rank, world_size):
+        if is_replaced:
+            state["optimizer"] = torch.optim.SGD(state["model"].parameters())
+        elif rank == world_size - 1:
+            state["optimizer"].add_param_group({"params": [state["model"][1].weight]})
+
+    def create_functions(rank, world_size):
+        def restore_optimizer(_):
+            unfreeze_layer(states[-1], rank, world_size)
+            return states[-1]["optimizer"].state_dict()
+
+        return copy_both() | {"optimizer": restore_optimizer}
+
+    def count_parameters(state, *_):
+        return sum(len(group["params"]) for group in state["optimizer"].param_groups)
+
+    states = []
+    parts = save_ranks(2, create_state, unfreeze_layer)
+    options = {"create_functions": create_functions, "read_result": count_parameters}
+    counts = resize_ranks(parts, 3, create_state, **options)
+    assert counts == ([2, 2, 2] if is_replaced else [1, 1, 2])
+
+
 def create_uniform_state(*_):
     return create_partitioned_state(0, 1)
 
