@@ -201,6 +201,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [last-fixes-test.md](last-fixes-test.md) | The last three fixes of release 0.6.0 |
 | [small-fixes-test.md](small-fixes-test.md) | The last small fixes, a rollback past a lost manifest, and simulator seed 404045 |
 | [resize-fixes-test.md](resize-fixes-test.md) | The last fixes of resizes, and optimizers in `reshard` |
+| [dropped-values-test.md](dropped-values-test.md) | The fixes of values that a resize drops, of deleted keys, of finalizers and of the fork server |
 | [archive-fixes-test.md](archive-fixes-test.md) | The last fixes of archive heartbeats, moved directories and the retained format |
 | [voters-test.md](voters-test.md) | The votes of serving machines, the wait for a displaced disk, and recoveries after a delay |
 | [last-operations-test.md](last-operations-test.md) | The last audit, and the last fixes of rollbacks, spares and moved disks |

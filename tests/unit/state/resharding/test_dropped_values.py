@@ -268,6 +268,31 @@ def test_function_may_replace_the_optimizer_or_extend_it_on_one_rank(is_replaced
     assert counts == ([2, 2, 2] if is_replaced else [1, 1, 2])
 
 
+SCHEDULER_MARK = pytest.mark.xfail(
+    strict=True, raises=MismatchError, reason="reshard_names_optimizer_of_scheduler"
+)
+
+
+@pytest.mark.parametrize("is_declared", [pytest.param(False, marks=SCHEDULER_MARK), True])
+def test_scheduler_may_have_a_function_in_reshard(is_declared):
+    def create_state(*_):
+        state = create_uniform_state()
+        return state | {"scheduler": torch.optim.lr_scheduler.StepLR(state["optimizer"], 1)}
+
+    def advance_schedule(state, *_):
+        state["optimizer"].step()
+        state["scheduler"].step()
+
+    [state] = resize_ranks(
+        save_ranks(2, create_state, advance_schedule),
+        1,
+        create_state,
+        create_functions=lambda *_: copy_both() | {"scheduler": lambda old: old[0]},
+        process_local=["state/scheduler<attributes>/optimizer"] if is_declared else [],
+    )
+    assert state["scheduler"].last_epoch == 1
+
+
 def create_uniform_state(*_):
     return create_partitioned_state(0, 1)
 
