@@ -1223,3 +1223,29 @@ which changes its workload only on a slow host. Its assertions and timeouts are 
 
 `refuse_machines` of `test_refused_upgrade.py` [timed out if one machine started late](bugs/late_machine_misses_refused_upgrade.md). It now pauses three launchers until the other two machines have exited.
 The options, the five exit codes and the comparisons of files are unchanged. The five launchers no longer exit at the same time.
+
+## Second reading of the changes for slow hosts
+
+A model read every change to an existing test from `12df0140` to `a118e440`, except its own to `refuse_machines`. No test was deleted. "Planted" means that it put that bug into the source, and that the test failed.
+
+| Test | Verdict |
+|---|---|
+| `test_sigterm_ends_a_launcher_whose_directory_hangs` | The test was at fault. As strict for a blocked exit (planted: a release timeout of 12 s), and stricter for the result. An exit that computes for 10 to 90 s now passes. |
+| `test_machines_show_their_setup_in_the_archive` | The test was at fault, and is as strict. It still checks the exit code of a machine that has left early. |
+| `test_first_hosts_are_replaced_in_turn_...` | The test was at fault, because a host in its own `--join` runs a coordinator by design. As strict. |
+| `test_restarted_machine_compares_the_repeated_step_in_full` | As strict, and the restarted machine now always repeats the step. Its earlier timeout was the known issue `late_machine_never_exits`. |
+| `test_one_rank_is_followed_...`, `add_spares` | The tests were at fault, and are as strict. |
+| The serving tests without spares | As strict. They pass if machine 0 starts 7 s late. They no longer meet, by chance, two machines that have all fragments of an object. |
+| `test_status_and_output_never_go_backwards` | As strict together with the new unit test (planted: no wait for `launch.json`). No real `status` races with the start of `run` here any more. |
+| `test_output_is_compacted_and_retired_fragments_are_deleted` | Its assertions and timeouts are unchanged. Its workload is smaller on a slow host, where the product made progress. It no longer merges very large segments there. |
+| `test_client_waits_for_a_leader_within_the_failure_timeout` | As strict. Both versions fail for two planted bugs: no second attempt, and an ignored `failure_timeout`. The first goes unnoticed if the standby replies before the leader is asked. |
+| The two tests of a hung cache, `test_server_names_the_descriptor_limit_once` | The tests were at fault, and are as strict. |
+| `test_rollback_succeeds_if_the_archive_was_deleted` | It follows a change of the product, whose cost is recorded. As strict for the remaining case (planted: a deletion is never accepted). The earlier case has its own test. |
+| The simulator's `start_task` | Stricter, as it no longer hides a stale fraction (planted: no reset in the agent, which `test_upload_fraction.py` finds). |
+| `test_steal_time.py`, `resize_ranks` | As strict. They follow a new parameter and a second exchange. |
+| Four removed expected failures | Stricter. Their bodies are unchanged. |
+| `cpu_admission.py` | It changes no assertion, and waits outside the tests' timeouts. The suite now loads the product less. If no core is ever idle, two thirds of the workers wait 60 s for each test with many processes. |
+
+It also read the strict expected failures under `tests/cluster` for a dependence on timing, and found none that a slow host makes pass.
+Those that start processes, in `test_child_processes.py`, `test_trial_process.py`, `test_loader_resume.py` and `test_serving_leader.py`, and two scripts of `tests/known_bugs` still failed with random pauses of their processes or with a late machine.
+Those in `test_imports.py`, `test_variable_check.py`, `test_refusals.py` and `test_lightning.py` were not run that way. They expect `AssertionError`, so a timeout of the harness counts as their expected failure.
