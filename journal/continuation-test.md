@@ -6,7 +6,7 @@ A tester, a model, ran small jobs on real processes at 12df0140. Each had two ki
 |---|---|
 | A Trainer with a tokenizer's batches, which `get_batch_samples` changes. It stopped four times, three of them inside an update, and was continued with two kills. | Exact. The stopped job also started from its archive. With two ranks and loader processes, it equalled its run without a stop. |
 | Lightning, stopped inside an update | Exact with dicts and dataclasses. [A tokenizer's batches cannot be continued](bugs/lightning_continuation_lacks_batches.md). |
-| Both, stopped inside the last update | `--continue-after` [omits it](bugs/continuation_omits_last_update.md). With a further epoch and without kills, both were exact. |
+| Both, stopped inside the last update | `--continue-after` [omitted it](bugs/continuation_omits_last_update.md). With a further epoch and without kills, both were exact. |
 | 8 jobs that drop hook handles, also into cycles, tracebacks and frozen objects | 7 were exact. In one, the snapshot's collection ran a finalizer that removed a hook, and the job failed with a `KeyError`. Release 0.5.0 finishes it. |
 | 4 timers, and 3 settings in the monotonic clock's range, at an uptime of 7 hours | The timers were exempt, and both round settings were named. One with five decimals passed its first launch, the known issue of a float that looks like a reading. |
 | 19 programs with containers, NumPy, pandas, scikit-learn and JAX | 15 were exact. The others were refused by key: SciPy's `Sobol` and `lil_array`, a `SortedList`, and a step that assigns a bound method. |

@@ -13,5 +13,6 @@ A batch of the job's own dataclass is stored, and its job continues exactly, but
 
 **Considered, not tried.** Storing a `BatchEncoding` as a dict, as the Trainer's adapter does, covers only that class and loses `word_ids`.
 Reading the batches again covers all, but needs the cursor and the generators from before the step in the checkpoint, which changes the stored format.
+A copy without its `Encoding` objects keeps the format, but stores the class. A `--from-archive` that works today would then need `--trust-archive`, as in the Trainer's bug.
 
 **Test.** `test_continued_job_applies_every_update[encoding-3]` is expected to fail.

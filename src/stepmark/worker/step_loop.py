@@ -136,6 +136,11 @@ class StepLoop(Generic[BatchT]):
         """Whether the final checkpoint has its state, but still takes metrics."""
         return self._snapshots.final_snapshot is not None
 
+    @property
+    def is_continued(self) -> bool:
+        """Whether --continue-after names the job's current step."""
+        return self._session.config.job.continue_after == self._session.step
+
     def is_at_end(self) -> bool:
         return self._is_skipped or self._session.machine.is_at_end()
 

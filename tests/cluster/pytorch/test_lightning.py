@@ -113,11 +113,14 @@ def test_job_continues_after_a_stop_inside_an_update_with_other_callbacks(
 @pytest.mark.parametrize(
     ("batch_type", "update_count"),
     [
-        pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug))
-        for case, bug in [
-            (("encoding", 3), "lightning_continuation_lacks_batches"),
-            (("dict", 2), "continuation_omits_last_update"),
-        ]
+        pytest.param(
+            "encoding",
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="lightning_continuation_lacks_batches"
+            ),
+        ),
+        ("dict", 2),
     ],
 )
 def test_continued_job_applies_every_update(

@@ -77,6 +77,20 @@ def test_job_continues_after_a_stop_inside_an_update(create_cluster, tmp_path, m
     assert run_until(cluster, -1, continue_after=3, allow_change=["args"]) == expected
 
 
+def test_continued_job_applies_its_last_update_and_can_be_extended(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    target = f"{JOBS.with_name('trainer_substep_stop.py')}:train"
+
+    def count_updates(stop_step, epoch_count, **options):
+        cluster.start(target, str(stop_step), str(epoch_count), workers=1, **OPTIONS | options)
+        cluster.wait(0, FRAMEWORK_TIMEOUT_SECONDS)
+        return int((tmp_path / "result").read_text().split()[0])
+
+    assert count_updates(2, 1) == 2
+    assert count_updates(-1, 1, continue_after=3, allow_change=["args"]) == 3
+    assert count_updates(-1, 2, allow_change=["args", "state"]) == 6
+
+
 def test_variable_of_the_job_is_refused_by_name(cluster):
     run_job(cluster, "train_with_unsaved_variable", 1, exit_code=1, options={"milestone_steps": 4})
     assert 'process_local=["last_loss"]' in cluster.read_log()

@@ -1,4 +1,4 @@
-"""A Trainer that stops inside the update whose global_step is the job's argument."""
+"""A Trainer that stops inside the update whose global_step is the job's first argument."""
 
 import sys
 from pathlib import Path
@@ -34,13 +34,13 @@ def collate_records(records):
 
 
 def train(worker):
-    """An epoch has 3 updates."""
+    """An epoch has 3 updates. An optional second argument is the number of epochs."""
     init_process_group(worker)
     set_seed(0)
     arguments = TrainingArguments(
         "output",
         use_cpu=True,
-        num_train_epochs=3,
+        num_train_epochs=int(sys.argv[2]) if sys.argv[2:] else 3,
         per_device_train_batch_size=1,
         gradient_accumulation_steps=2,
         learning_rate=0.02,

@@ -80,6 +80,9 @@ class FitSteps:
         self._holder_fields = vars(job.state["trainer"])
         for attributes in self._attributes:
             attributes.apply()
+        if _PENDING_NAME in self._holder_fields and self._loop.is_continued:
+            self._source.add_empty_step()
+            self._loop.update_step_count()
 
     def begin_step(self) -> bool:
         """End the current step and begin the next. Return False if the job has no further one."""

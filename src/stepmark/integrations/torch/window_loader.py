@@ -14,6 +14,8 @@ from stepmark.protocol.fingerprint import describe_differences
 
 _POSITION_SETTINGS = ("batch_size", "steps_per_epoch", "accumulation_steps")
 """A framework derives its epoch and its schedule from these and the step."""
+_EMPTY_STEPS_KEY = "<empty steps>"
+"""Only after such a step, the cursor is a dict with their count and with the loader's cursor."""
 
 
 class WindowLoader:
@@ -23,13 +25,17 @@ class WindowLoader:
 
     Args:
         get_max_steps: Returns a further limit of the step count, if there is one.
+
+    Attributes:
+        read_count: The number of windows that the job has read.
     """
 
     def __init__(
         self, loader: TorchLoader, window_size: int, get_max_steps: Callable[[], int | None]
     ) -> None:
         self._loader, self._window_size, self._get_max_steps = loader, window_size, get_max_steps
-        self._step = self._step_count = self._epoch_length = self.epoch_steps = 0
+        self.read_count = self._step_count = self._epoch_length = self.epoch_steps = 0
+        self._empty_step_count, self._is_next_step_empty = 0, False
 
     def open(self, context: InputContext) -> None:
         self._saved_fingerprint = context.saved_fingerprint
@@ -45,32 +51,46 @@ class WindowLoader:
     def get_fingerprint(self) -> dict[str, str]:
         return self._loader.get_fingerprint() | {"accumulation_steps": str(self._window_size)}
 
-    def get_step_count(self) -> int:
+    def get_window_count(self) -> int:
         max_steps = self._get_max_steps()
         return self._step_count if max_steps is None else min(self._step_count, max_steps)
 
+    def get_step_count(self) -> int:
+        return self.get_window_count() + self._empty_step_count
+
+    def add_empty_step(self) -> None:
+        """If the last window has been read, add a step for microbatches that are not applied."""
+        self._is_next_step_empty = self.read_count == self.get_window_count()
+        self._empty_step_count += self._is_next_step_empty
+
     def locate_step(self, step: int) -> tuple[int, int]:
-        """Return the epoch, and the index in it of the step's first microbatch."""
+        """Return the epoch and index of the first microbatch. `step` counts no empty step."""
         epoch, window_index = divmod(step, self.epoch_steps)
         return epoch, window_index * self._window_size
 
     def start(self, step: int, cursor: Any) -> None:
         if step:
             self._check_position_settings()
-        self._step = step
-        epoch, index = self.locate_step(step)
+        if isinstance(cursor, dict) and _EMPTY_STEPS_KEY in cursor:
+            self._empty_step_count, cursor = cursor[_EMPTY_STEPS_KEY], cursor["cursor"]
+        self.read_count = step - self._empty_step_count
+        epoch, index = self.locate_step(self.read_count)
         self._loader.start(epoch * self._epoch_length + index, cursor)
 
     def fetch_batch(self) -> Batch:
-        epoch, first_index = self.locate_step(self._step)
+        if self._is_next_step_empty:
+            self._is_next_step_empty = False
+            return Batch(self.read_count - 1, self.locate_step(self.read_count - 1)[0], NO_IDS, [])
+        epoch, first_index = self.locate_step(self.read_count)
         indexes = range(first_index, min(first_index + self._window_size, self._epoch_length))
         with self._loader.activate_pass():
             microbatches = [self._fetch_microbatch(epoch, index) for index in indexes]
-        self._step += 1
-        return Batch(self._step - 1, epoch, NO_IDS, microbatches)
+        self.read_count += 1
+        return Batch(self.read_count - 1, epoch, NO_IDS, microbatches)
 
     def get_cursor(self) -> object:
-        return self._loader.get_cursor()
+        cursor, count = self._loader.get_cursor(), self._empty_step_count
+        return {_EMPTY_STEPS_KEY: count, "cursor": cursor} if count else cursor
 
     def save_generators(self) -> Callable[[], None]:
         return self._loader.save_generators()

@@ -143,6 +143,9 @@ class TrainerAdapter:
             self._worker, saved.state, self._source, self._options, saved.framework_objects
         )
         saved.apply()
+        if trainer.state.global_step < self._source.read_count and self._loop.is_continued:
+            self._source.add_empty_step()
+            self._loop.update_step_count()
         # The Trainer divides the counts of all steps by the time since then.
         self._start_time = start_time - saved.state["trainer_runtime"]
         if self._best_model:
@@ -177,7 +180,8 @@ class TrainerAdapter:
     def _run_epoch(self) -> None:
         trainer, state = self._trainer, self._saved.state
         if not self._updates:
-            self._updates = [self._loop.begin_step().records]
+            batches = self._loop.begin_step().records
+            self._updates = [batches] if batches else []
             if not state["is_in_epoch"]:
                 self._updates[:0] = self._pop_pending_updates()
         epoch, batch_index = self._source.locate_step(self._get_update_index())
@@ -216,11 +220,11 @@ class TrainerAdapter:
 
     def _end_epoch(self, epoch: int) -> None:
         trainer, next_index = self._trainer, self._get_update_index() + 1
-        step_count = self._source.get_step_count()
-        if trainer.control.should_training_stop or next_index >= step_count:
+        update_count = self._source.get_window_count()
+        if trainer.control.should_training_stop or next_index >= update_count:
             self._saved.state["is_in_epoch"] = False
             self._save_pending_updates()
-            if self._loop.step + 1 < step_count:
+            if self._source.read_count < update_count:
                 self._worker.finish()
         elif self._source.locate_step(next_index)[0] == epoch:
             raise UsageError(
@@ -245,7 +249,7 @@ class TrainerAdapter:
             marker.end_of_dataloader = True
 
     def _get_update_index(self) -> int:
-        return self._loop.step + 1 - len(self._updates)
+        return self._source.read_count - len(self._updates)
 
     def _end_update(self) -> None:
         update_count = self._get_update_index() + 1
@@ -270,7 +274,7 @@ class TrainerAdapter:
             [BatchEncoding(items) if is_encoding else items for is_encoding, items in copies]
             for copies in vars(trainer).pop(_PENDING_NAME, [])
         ]
-        if trainer.state.global_step + len(updates) < self._loop.step:
+        if trainer.state.global_step + len(updates) < self._get_update_index():
             raise UsageError(
                 f"the job cannot continue after step {self._loop.step}: it stopped inside an "
                 f"update, at global_step {trainer.state.global_step}, and the checkpoint lacks "
