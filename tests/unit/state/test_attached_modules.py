@@ -355,9 +355,26 @@ def test_object_may_hold_a_submodule_in_an_attribute(change_state, is_holder_fir
     assert "warning" not in capsys.readouterr().err
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="object_loads_into_earlier_module")
-def test_step_may_rebind_the_module_of_an_object():
-    check_job(run_holder_job, rebind_held_layer, False, step_count=3)
+def copy_held_layer(state):
+    state["holder"].module = copy.deepcopy(state["holder"].module)
+
+
+def copy_holder(state):
+    state["holder"] = copy.deepcopy(state["holder"])
+
+
+@pytest.mark.parametrize("is_holder_first", [True, False])
+@pytest.mark.parametrize("change_state", [rebind_held_layer, copy_held_layer, copy_holder])
+def test_step_may_rebind_the_module_of_an_object(change_state, is_holder_first):
+    check_job(run_holder_job, change_state, is_holder_first, step_count=3)
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="object_loads_into_earlier_module")
+def test_step_may_rebind_an_object_to_a_module_with_other_keys():
+    def hold_model(state):
+        state["holder"].module = state["other"]
+
+    check_job(run_holder_job, hold_model, False, step_count=3)
 
 
 def check_heads_job(change_state, wrap_heads):

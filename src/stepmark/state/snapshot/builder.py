@@ -1,8 +1,10 @@
 """Builds the object of each node of a snapshot: refills an initial one, or creates a new one."""
 
+import contextlib
 import functools
+import sys
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from stepmark.errors import MismatchError, UsageError
@@ -67,6 +69,16 @@ def _has_equal_contents(linked: Any, built: Any) -> bool:
         return False
 
 
+@contextlib.contextmanager
+def _preserve_tensors(tensors: list[Any]) -> Iterator[None]:
+    """Undo the block's writes. PyTorch refuses any write to a tensor with a stride of 0."""
+    copies = [(view := t.data, view.clone()) for t in tensors if 0 not in t.stride()]
+    yield
+    for view, values in copies:
+        with sys.modules["torch"].inference_mode():  # It also allows writes to inference tensors.
+            view.copy_(values)
+
+
 def match_targets(
     nodes: list[Node], origins: dict[int, Any], objects: dict[Any, Any]
 ) -> dict[int, Any]:
@@ -110,6 +122,8 @@ class Builder:
         """By node, an object outside the state that stands for it if their contents are equal."""
         self.kept_indexes: set[int] = set()
         """Nodes whose targets are not refilled, because they are part of a new value."""
+        self.preserved_tensors: dict[int, list[Any]] = {}
+        """By an object's node, the restored tensors that its `load_state_dict` must not change."""
 
     def get_object(self, value: Any) -> Any:
         if type(value) is tuple:
@@ -268,7 +282,8 @@ class Builder:
                     modules.load_optimizer(target, *items)
                     self._loaded_optimizers[index] = target, items[0]
             elif index not in self.objects:
-                target.load_state_dict(items[0])
+                with _preserve_tensors(self.preserved_tensors.get(index, [])):
+                    target.load_state_dict(items[0])
         except Exception as error:
             path = self._paths.get(index, "")
             raise MismatchError(

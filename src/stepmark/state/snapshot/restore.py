@@ -13,6 +13,7 @@ from isal import isal_zlib
 
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state.codec import instances
+from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.generators import set_global_states
 from stepmark.state.compat.migration import (
     check_changed_program,
@@ -113,7 +114,7 @@ class StateRestore:
             if is_changed and not is_confirmed:
                 check_list_orders(structure, buffer, self._read_bytes, origins)
             with self._preserve_optimizer_containers(state):
-                self._build_nodes(state)
+                self._build_nodes(state, initial)
                 self._load_attributes(state, initial)
             saved_variables.assign_attributes(builder.get_object)
             if is_changed and not is_confirmed:
@@ -250,7 +251,21 @@ class StateRestore:
         values = [*target.values()], [*map(source.get, target)]
         return len(target) == len(source) and operator.eq(*map(compute_state_digests, values))
 
-    def _build_nodes(self, state: object) -> None:
+    def _list_replaced_modules(
+        self, table: AttributeTable, initial_values: dict[str, Any]
+    ) -> list[Any]:
+        """Return the initial modules of the attributes that the table binds to other objects."""
+        node: Any = self.structure.nodes[table.values[0]]
+        module_class = find_class("torch.nn.modules.module:Module") or ()
+        return [
+            module
+            for name, item in zip(node.keys, node.items, strict=True)
+            if type(name) is str and type(item) is tuple
+            if issubclass(type(module := initial_values.get(name)), module_class)
+            if self._targets.get(item[0]) is not module
+        ]
+
+    def _build_nodes(self, state: object, initial: dict[int, tuple[Any, dict[str, Any]]]) -> None:
         """The attributes of objects come last, because `load_state_dict` may overwrite them."""
         structure, nodes, targets = self.structure, self.structure.nodes, dict(self._targets)
         for index, node in enumerate(nodes):
@@ -270,6 +285,12 @@ class StateRestore:
         # load_state_dict must get copies, because it may clear the object before it reads them.
         for index in copied_indexes.union(i for i, r in regions.items() if r not in refilled):
             targets.pop(index, None)
+        for table in structure.attributes[len(tables) :]:
+            _, values = initial.get(id(targets.get(table.owner)), (Owner, {}))
+            if modules := self._list_replaced_modules(table, values):
+                ids = {id(targets.get(index)) for index in regions if index < end_index}
+                tensors = (t for each in modules for t in (*each.parameters(), *each.buffers()))
+                self._builder.preserved_tensors[table.owner] = [t for t in tensors if id(t) in ids]
         sources = _locate_regions(structure, self._buffer, range(end_index))
         self._builder.build_nodes(range(end_index), sources, targets, self._thread_count)
         if inner_paths or end_index < len(nodes):
