@@ -1249,3 +1249,10 @@ A model read every change to an existing test from `12df0140` to `a118e440`, exc
 It also read the strict expected failures under `tests/cluster` for a dependence on timing, and found none that a slow host makes pass.
 Those that start processes, in `test_child_processes.py`, `test_trial_process.py`, `test_loader_resume.py` and `test_serving_leader.py`, and two scripts of `tests/known_bugs` still failed with random pauses of their processes or with a late machine.
 Those in `test_imports.py`, `test_variable_check.py`, `test_refusals.py` and `test_lightning.py` were not run that way. They expect `AssertionError`, so a timeout of the harness counts as their expected failure.
+
+## The last update, and an object's earlier module
+
+| Test | Change |
+|---|---|
+| `test_continued_job_applies_every_update[dict-2]` | It is [no longer expected to fail](bugs/continuation_omits_last_update.md). |
+| `test_step_may_rebind_the_module_of_an_object` | It is [no longer expected to fail](bugs/object_loads_into_earlier_module.md), and has five more cases. |
