@@ -17,6 +17,7 @@ The attribute's own table then restores the new module. Copying the regions agai
 Of 48 programs that rebind, copy or exchange modules, 28 were wrong, and all are exact. Of 48 with an optimizer and other kinds of object, 26 were wrong, and 10 still are. None became worse.
 
 **Left.** The weights are still wrong without the replay check if the object holds the module in a container, or loads it with `assign=True`.
+They can also be wrong after a step has replaced the key with a copy. That is one of the 2 [programs with shared submodules](../experiments/shared_module_programs.py) that still fail, out of 4.
 The load still fails if the new module has other keys, or if the object precedes the key and a step extends the module.
 After a rebinding to another key's submodule, the snapshot warns although the resume is exact.
 
