@@ -309,6 +309,23 @@ def test_upload_that_was_half_done_at_a_notice_outlasts_the_retry_of_an_object()
     assert not cluster.list_events("abort") and not cluster.list_events("failure")
 
 
+DISCARDED_DELTA = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="notice_discards_delta_upload"
+)
+
+
+@pytest.mark.parametrize("has_deltas", [False, pytest.param(True, marks=DISCARDED_DELTA)])
+def test_upload_that_is_almost_done_at_a_notice_commits(has_deltas):
+    cluster = start_machines(count=6, workers=3, step_count=400, has_deltas=has_deltas)
+    cluster.run_until_step(16)  # The next snapshot has the first block of its delta base.
+    agent = find_agent(cluster, 2)
+    start_slow_upload(cluster, agent, 10 / FAILURE_TIMEOUT)
+    cluster.run_until(lambda: 0.8 < agent.machine.upload_fraction < 1)
+    send_notice(cluster, agent.host)
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
+    assert not cluster.list_events("abort")
+
+
 def test_notice_that_lasts_for_one_upload_suffices_during_another():
     """Each upload of the rank takes 18 of the notice's 30 s."""
     cluster = start_machines(step_count=400)
