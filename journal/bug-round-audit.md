@@ -1,6 +1,6 @@
 # The last checks of 0.6.0
 
-Commit 1ebadbab has the release's source. These ran on a machine with a load average of 70 to 130 on 32 cores.
+These ran on a machine with a load average of 70 to 130 on 32 cores.
 
 | Check | Commit | Result |
 |---|---|---|
@@ -20,10 +20,11 @@ It ends with `damaged beyond repair`, also on bc3e87d5. A repair had moved one o
 because `can_lose_fragments` counted the former holder's file. That is the cause of [seed 404045](small-fixes-test.md#seed-404045) too.
 It now [also counts the committed holders](changed-tests.md#the-simulator-counts-committed-holders), so it omits the second wipe, and both seeds pass.
 
-## Two failures of CI
+## Failures of CI
 
 - **A full disk.** The tests left over 40 GB of temporary files, and a run with less room failed hundreds of tests. A passed test's large files are now deleted, and a run leaves 4 GB.
 - **The uptime.** One test failed in half of its runs once the machine had been up for 4.5 hours. It was right: [a round setting counted as a timer](bugs/round_setting_counts_as_timer.md).
+- **A slow host.** Commit 12df0140 passed once by hand, and then failed twice, in [four different tests](test-suite.md#a-slow-host).
 
 ## The format versions
 

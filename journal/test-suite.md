@@ -159,3 +159,37 @@ The unit tests were also run in shuffled orders on 3.11, 3.14 and 3.15, and thos
 at random times. No assertion failed.
 
 `test_3000_checkpoints` has no room in its bound, but does not vary: with two hash seeds, all its records had the same sizes, of at most 2,501 bytes.
+
+## A slow host
+
+CI ran twice on 12df0140. The first run took 1,595 s and failed one test. The second took 2,620 s and failed three others.
+Shortly afterwards the host stole 32% of the machine's CPU time. One pass by hand had said little about a suite with such races.
+
+| Test | Cause |
+|---|---|
+| `test_unequal_shares_are_read_once_in_each_epoch` | [The product](bugs/loader_processes_import_torch_in_each_epoch.md), on Python 3.14 and later |
+| `test_first_hosts_are_replaced_in_turn_and_their_empty_replacements_join` | [The test](bugs/test_moving_coordinators_lists_referrer.md), if one machine starts late |
+| `test_sigterm_ends_a_launcher_whose_directory_hangs`, `test_machines_show_their_setup_in_the_archive` | [The tests](bugs/sigterm_tests_fail_under_load.md). The second looked like a hang of the product, which was a wrong guess. |
+
+Overload and random delays of process starts then found [more](bugs/acceptance_tests_assume_quick_starts.md). [changed-tests.md](changed-tests.md) has each change.
+
+The other failures under overload were timeouts of correct jobs. A test uses between none and four cores, the heaviest run first, and a niced thread
+that copies to an archive gets almost no time on a saturated machine. `tests/cpu_admission.py` therefore starts a test with many processes only while 5% of the cores' time is idle,
+after steal time. No limit of a test changes, but tests meet fewer interleavings by chance.
+
+These runs had the acceptance, fault, tool and audit tests, about 670. Each ran once, beside other work on the other cores, and not on the same commit:
+
+| Cores | Pytest processes | Admission | Time | Failures | Longest wait, of 90 s |
+|---|---|---|---|---|---|
+| 10 | 12 | Yes | 523 s | 0 | 38 s |
+| 10 | 26 | No | 544 s | 2 | 90 s |
+| 11 | 30 | No | 541 s | 2 | 90 s |
+| 11 | 24, with the fixtures, the corrected tests and start delays of up to 2.5 s | No | 794 s | 0 | Not compared |
+
+So overload gained no throughput. The process counts differ, so the table does not show the gain of admission alone.
+
+| Rejected without a run | Reason |
+|---|---|
+| Repeating a failed test | It hides the product's races. |
+| Longer timeouts | They are the fault tests' limits. |
+| A smaller fixed number of processes | It idles a quiet machine, and still overloads a slow one. |
