@@ -208,6 +208,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [combined-tools-test.md](combined-tools-test.md) | Rollbacks, imports, upgrades and Slurm in combination, and outages of exports |
 | [client-history-test.md](client-history-test.md) | Clients' requests under faults, and notices during uploads with retried objects |
 | [copies-and-notices-test.md](copies-and-notices-test.md) | The last fixes of copied directories, rollbacks, upload fractions, exports and Slurm |
+| [final-fixes-test.md](final-fixes-test.md) | The fixes of an object's earlier module, of the last update, of resizes and of restored backups |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
 | [open-wrong-results.md](open-wrong-results.md) | Why each known wrong result stays open, with its expected failure |
 | [known-wrong-results.md](known-wrong-results.md) | The test of each wrong result of 0.2.0, and a trial of the migration |

@@ -1256,3 +1256,19 @@ Those in `test_imports.py`, `test_variable_check.py`, `test_refusals.py` and `te
 |---|---|
 | `test_continued_job_applies_every_update[dict-2]` | It is [no longer expected to fail](bugs/continuation_omits_last_update.md). |
 | `test_step_may_rebind_the_module_of_an_object` | It is [no longer expected to fail](bugs/object_loads_into_earlier_module.md), and has five more cases. |
+
+## Second reading of the last changes
+
+A model that wrote none of these read them. Every other change to an existing test from `12df0140` to `9fbd953a` has a verdict above.
+
+| Test | Verdict |
+|---|---|
+| `refuse_machines` | The test was at fault, and is as strict: five exit codes, and the same comparisons of files. The awaited message needs a majority, so no launcher is paused before its storage node runs. It passed with machine 0, 2 or 4 stopped for its first 12 s. Five launchers that undo a refused launch at once are no longer tested here. |
+| `test_continued_job_applies_every_update[dict-2]` | Stricter. Its body is unchanged. It checks the number of updates, not the weights, which [other runs](final-fixes-test.md) compared. |
+| `test_step_may_rebind_the_module_of_an_object` | Stricter. The earlier case is among its six. |
+| `trainer_substep_stop.py` | Unchanged without its new argument. |
+| `Machines.wait_for_status` | Only its failure message has changed. |
+| `cpu_admission.py` | It weakens no assertion, but tests meet less load by chance. Eight tests with a timeout of 2 s passed after forced waits of 6 s. No module's fixture keeps a job running during a wait. |
+
+`wait_for_idle_core` holds its lock for at most 60 s, counted from before it asks for the lock, and the kernel releases the lock if the process dies.
+The wait for the lock has no timeout. It could hang only if the holder were stopped, or if an earlier test's thread forked a lasting process meanwhile.

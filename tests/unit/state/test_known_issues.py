@@ -16,6 +16,7 @@ import pytest
 
 from stepmark.errors import UsageError
 from stepmark.state import compute_state_digests
+from stepmark.state.snapshot import regions
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.variables import constant_links, mapped_files
 from tests.unit.state.helpers import (
@@ -390,3 +391,20 @@ def test_switched_submodule_is_restored_from_a_snapshot_without_its_layout(monke
         (first := LocalWorker(1, [-1])).run_job(run_job)
     (second := LocalWorker(2)).snapshot = first.snapshot
     assert second.run_job(run_job) == [0, 1]
+
+
+@known_issue
+@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+def test_restore_does_not_write_to_a_tensor_in_a_read_only_mapping(tmp_path, monkeypatch):
+    """The assertion precedes the copy, which would end the process with SIGSEGV."""
+    torch = pytest.importorskip("torch")
+    np.save(path := tmp_path / "table.npy", np.arange(4.0))
+    table, run_copies = np.load(path, mmap_mode="r"), regions.run_copies
+
+    def check_copies(copies, thread_count):
+        assert table.ctypes.data not in [destination for destination, _, _ in copies]
+        run_copies(copies, thread_count)
+
+    monkeypatch.setattr(regions, "run_copies", check_copies)
+    (restored,) = restore_copy([torch.from_numpy(np.load(path))], [torch.from_numpy(table)])
+    assert restored.tolist() == [0, 1, 2, 3]

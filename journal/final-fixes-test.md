@@ -1,0 +1,21 @@
+# A test of the final fixes
+
+A tester, a model, read `08114fd2`, `7c2b8b77`, `c34d4e0c`, `cfc75db8` and `94fce6cc`, and ran small jobs on real processes at `0c196328`.
+It found no job that was exact on 0.5.0 or on `12df0140` and is now refused or wrong. No fix was undone.
+
+| Runs | Result |
+|---|---|
+| 8 jobs that 0.5.0 had stopped. In 7, a step gives an object another module, also with sparse, expanded, overlapping and growing buffers. One changes 3,000 attributes without PyTorch. | Exact |
+| 3 jobs with a tensor in a read-only mapped file | [Each restore crashes](bugs/read_only_tensor_crashes_restore.md), as on 0.5.0. |
+| A Trainer and Lightning that `12df0140` had stopped inside their last update: 7 later launches, with and without `--continue-after`, after a rollback, and with a further epoch | Each equalled the framework alone. |
+| Both, stopped by 0.5.0 between updates: 4 later launches | Each equalled the framework alone. |
+| 6 resizes from 2 to 3 workers, from checkpoints of 0.5.0 | 4 were exact, among them ZeRO and a `state_dict` with a collective. One was rightly refused. [One was wrong](bugs/reshard_misses_exchanged_optimizer.md), as on 0.5.0. |
+| After a move of three machines to other disks: a restored backup, a second move, and a copy | The first two resumed with their archive, and the copy was refused. |
+
+The gated sender was only read, and its unit tests were run. Its new return has the negated condition of the loop, so it cannot spin or omit a stripe.
+Memory was not measured.
+
+## Leads
+
+- A restore copies an object's earlier module even if its `load_state_dict` does not write to it, and once for each attribute that held it. A tracker of the best model thus needs one more copy of the weights for that time.
+- The resize's check calls each `state_dict` only on ranks that have a rebound optimizer. If one has a collective and a rank lacks that optimizer, the others would block.
