@@ -11,11 +11,10 @@ It found no job that was exact on 0.5.0 or on `12df0140` and is now refused or w
 | Both, stopped by 0.5.0 between updates: 4 later launches | Each equalled the framework alone. |
 | 6 resizes from 2 to 3 workers, from checkpoints of 0.5.0 | 4 were exact, among them ZeRO and a `state_dict` with a collective. One was rightly refused. [One was wrong](bugs/reshard_misses_exchanged_optimizer.md), as on 0.5.0. |
 | After a move of three machines to other disks: a restored backup, a second move, and a copy | The first two resumed with their archive, and the copy was refused. |
-
-The gated sender was only read, and its unit tests were run. Its new return has the negated condition of the loop, so it cannot spin or omit a stripe.
-Memory was not measured.
+| One run of the random schedule that had [crashed the gated sender](bugs/gated_read_past_end.md) twice, with notices, drains, kills and pauses | No traceback, and no violation in the clients' history |
+| One resume of a 400 MB model, after a step had given its tracker a copy | The worker's peak memory was 2.08 GB, and 1.99 GB on `12df0140`. |
 
 ## Leads
 
-- A restore copies an object's earlier module even if its `load_state_dict` does not write to it, and once for each attribute that held it. A tracker of the best model thus needs one more copy of the weights for that time.
+- A restore copies an object's earlier module even if its `load_state_dict` does not write to it, and once for each attribute that held it. Several such attributes were not measured.
 - The resize's check calls each `state_dict` only on ranks that have a rebound optimizer. If one has a collective and a rank lacks that optimizer, the others would block.
