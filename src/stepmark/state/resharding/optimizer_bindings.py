@@ -12,7 +12,7 @@ from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Target
 
 Bindings = dict[str, list[list[str]]]
-"""By key path of an optimizer, the parameter names of each group. An unknown name is empty."""
+"""By origin of an optimizer, the parameter names of each group. An unknown name is empty."""
 
 
 def list_initial_bindings(keys: Collection[str], objects: dict[str, Any]) -> Bindings:
@@ -43,11 +43,11 @@ def list_saved_bindings(
             targets |= list_parameter_slots(structure, index, objects.get(structure.origins[index]))
     names = _name_parameters(objects)
     return {
-        key: [
+        structure.origins[index]: [
             [names.get(id(targets.get(get_node_index(p))), "") for p in nodes[group[0]].items]
             for group in nodes[nodes[index].items[1][0]].items
         ]
-        for key, index in indexes.items()
+        for index in indexes.values()
         if nodes[index].kind == "optimizer"
     }
 
@@ -99,29 +99,37 @@ class ReboundOptimizers:
     Args:
         descriptions: The result of `describe_rebindings`.
         objects: Those of the new process, by origin.
+        state: The restored state, in which steps may have moved an optimizer to another key.
     """
 
-    def __init__(self, descriptions: dict[str, str], objects: dict[str, Any]) -> None:
+    def __init__(
+        self, descriptions: dict[str, str], objects: dict[str, Any], state: object
+    ) -> None:
         self._entries = [
             (origin, description, optimizer, _list_objects(optimizer))
             for origin, description in descriptions.items()
             if is_library_instance(optimizer := objects.get(origin), "torch.optim", "Optimizer")
         ]
+        self._paths = {id(value): path for path, value in self._list_live_objects(state).items()}
+
+    def _list_live_objects(self, state: object) -> dict[str, Any]:
+        return Target(state, Graph("initial")).list_objects() if self._entries else {}
 
     def check_parameters(self, state: object) -> dict[str, str | None]:
         """Return a refusal by origin, or None if the functions have assigned or replaced it.
 
         A new list counts as assigned, also if it has the same parameters.
         """
-        objects = Target(state, Graph("initial")).list_objects() if self._entries else {}
+        objects = self._list_live_objects(state)
         refusals: dict[str, str | None] = {}
         for origin, description, optimizer, initial_objects in self._entries:
-            if is_library_instance(objects.get(origin), "torch.optim", "Optimizer"):
-                optimizer = objects[origin]
+            path = self._paths.get(id(optimizer), origin)
+            if is_library_instance(objects.get(path), "torch.optim", "Optimizer"):
+                optimizer = objects[path]
             refusals[origin] = None
             if list(map(id, _list_objects(optimizer))) == list(map(id, initial_objects)):
                 refusals[origin] = (
-                    f"the optimizer in state key {origin!r} has {description}, but a function in "
+                    f"the optimizer in state key {path!r} has {description}, but a function in "
                     "reshard gets only a state_dict. If it is equal on all ranks, list it and its "
                     "model in replicated_keys instead. Otherwise let the function assign a new "
                     'list to param_groups[index]["params"] on each rank'

@@ -122,7 +122,7 @@ class Resize:
         restored = {o for index, o in origins if structure.nodes[index].kind != "reference"}
         objects = self._origins.objects  # An object may have another first key path here.
         restored |= {self._origins.find_path(objects[o]) or o for o in restored if o in objects}
-        optimizers = ReboundOptimizers(self._rebindings, objects)
+        optimizers = ReboundOptimizers(self._rebindings, objects, state)
         for key, kept_origins in self._kept_origins.items():
             container, entry_key = find_live_entry(state, key)
             self._module_flags[0].apply_to(key, container[entry_key])

@@ -293,10 +293,8 @@ def test_scheduler_may_have_a_function_in_reshard(is_declared):
     assert state["scheduler"].last_epoch == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="reshard_misses_exchanged_optimizer"
-)
-def test_other_parameter_of_an_exchanged_optimizer_is_named():
+@pytest.mark.parametrize("is_rebound", [False, True])
+def test_other_parameter_of_an_exchanged_optimizer_is_named(is_rebound):
     def create_state(*_):
         model = nn.Sequential(nn.PReLU(), nn.PReLU())
         first, second = (torch.optim.SGD(layer.parameters()) for layer in model)
@@ -304,14 +302,19 @@ def test_other_parameter_of_an_exchanged_optimizer_is_named():
 
     def exchange_optimizers(state, *_):
         state["optimizer"], state["other"] = state["other"], state["optimizer"]
-        state["optimizer"].param_groups[0]["params"] = [state["model"][0].weight]
+        if is_rebound:
+            state["optimizer"].param_groups[0]["params"] = [state["model"][0].weight]
 
     def create_functions(*_):
         return copy_both() | {"other": lambda old: old[0]}
 
     parts = save_ranks(2, create_state, exchange_optimizers)
-    with pytest.raises(MismatchError, match="the optimizer in state key"):
-        resize_ranks(parts, 3, create_state, create_functions=create_functions)
+    if is_rebound:
+        with pytest.raises(MismatchError, match="the optimizer in state key"):
+            resize_ranks(parts, 3, create_state, create_functions=create_functions)
+    else:
+        for state in resize_ranks(parts, 3, create_state, create_functions=create_functions):
+            assert state["optimizer"].param_groups[0]["params"][0] is state["model"][1].weight
 
 
 def create_uniform_state(*_):
