@@ -393,7 +393,6 @@ def test_switched_submodule_is_restored_from_a_snapshot_without_its_layout(monke
     assert second.run_job(run_job) == [0, 1]
 
 
-@known_issue
 @pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
 def test_restore_does_not_write_to_a_tensor_in_a_read_only_mapping(tmp_path, monkeypatch):
     """The assertion precedes the copy, which would end the process with SIGSEGV."""
