@@ -1272,3 +1272,12 @@ A model that wrote none of these read them. Every other change to an existing te
 
 `wait_for_idle_core` holds its lock for at most 60 s, counted from before it asks for the lock, and the kernel releases the lock if the process dies.
 The wait for the lock has no timeout. It could hang only if the holder were stopped, or if an earlier test's thread forked a lasting process meanwhile.
+
+## An exchanged optimizer, and a read-only tensor
+
+A model that wrote neither change read them.
+
+| Test | Verdict |
+|---|---|
+| `test_other_parameter_of_an_exchanged_optimizer_is_named` | Stricter. It is no longer expected to fail, its earlier case is unchanged, and a new one requires that a mere exchange is accepted. |
+| `test_restore_does_not_write_to_a_tensor_in_a_read_only_mapping` | Only its mark was removed. It is expected to fail again, because [the fix was undone](bugs/read_only_tensor_crashes_restore.md). |

@@ -14,7 +14,19 @@ It found no job that was exact on 0.5.0 or on `12df0140` and is now refused or w
 | One run of the random schedule that had [crashed the gated sender](bugs/gated_read_past_end.md) twice, with notices, drains, kills and pauses | No traceback, and no violation in the clients' history |
 | One resume of a 400 MB model, after a step had given its tracker a copy | The worker's peak memory was 2.08 GB, and 1.99 GB on `12df0140`. |
 
+## The two later fixes
+
+Another tester, a model, ran `9bc15320` and `40301ef4` on real processes, and undid the second.
+
+| Runs | Result |
+|---|---|
+| 26 resizes from 2 to 3 workers, from checkpoints of 0.5.0. Nine exchange or switch optimizers. | 17 were exact and 9 refused, among them the one that had been wrong. None was wrong. |
+| 10 jobs with a tensor in a read-only mapping, with stops, a kill and resizes. 0.5.0 had stopped nine. | 8 were exact, one failed the replay check, and a module in `reshard` still crashed. |
+| A job that also writes to that file | [A wrong result](bugs/restore_detaches_read_only_view.md), where `51ba32c6` crashed |
+| A restore of 20,000 small tensors, 9 times with each version, on a loaded machine | 485 to 800 ms of CPU time with `40301ef4`, and 505 to 884 ms without. Timed alone, reading 311 read-only mappings took 1.3 ms, and the lookups 3.3 ms. |
+
 ## Leads
 
+- A function in `reshard` that replaces an optimizer which steps have exchanged ends in `the initial state has no separate object`, as on 0.5.0. Assigning its parameters works.
 - A restore copies an object's earlier module even if its `load_state_dict` does not write to it, and once for each attribute that held it. Several such attributes were not measured.
 - The resize's check calls each `state_dict` only on ranks that have a rebound optimizer. If one has a collective and a rank lacks that optimizer, the others would block.

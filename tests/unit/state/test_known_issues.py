@@ -393,6 +393,7 @@ def test_switched_submodule_is_restored_from_a_snapshot_without_its_layout(monke
     assert second.run_job(run_job) == [0, 1]
 
 
+@known_issue
 @pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
 def test_restore_does_not_write_to_a_tensor_in_a_read_only_mapping(tmp_path, monkeypatch):
     """The assertion precedes the copy, which would end the process with SIGSEGV."""
@@ -407,3 +408,18 @@ def test_restore_does_not_write_to_a_tensor_in_a_read_only_mapping(tmp_path, mon
     monkeypatch.setattr(regions, "run_copies", check_copies)
     (restored,) = restore_copy([torch.from_numpy(np.load(path))], [torch.from_numpy(table)])
     assert restored.tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("mode", ["r+", pytest.param("r", marks=known_issue)])
+def test_read_only_view_of_a_mapped_file_has_later_writes(tmp_path, mode):
+    def run_job(worker):
+        output = np.load(path, mmap_mode="r+")
+        state = {"table": np.asarray(np.load(path, mmap_mode=mode))}
+        for step in worker.steps(state, process_local=["output<writes>"]):
+            output[:] = step
+        return state["table"].tolist()
+
+    np.save(path := tmp_path / "table.npy", np.zeros(1))
+    expected = LocalWorker(4).run_job(run_job)
+    with suppress(LostVariablesError):
+        assert LocalWorker(4, kill_steps=[2]).run_job(run_job) == expected

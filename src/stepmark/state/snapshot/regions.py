@@ -1,9 +1,6 @@
 """Restores arrays and tensors, into their existing memory where the aliasing allows it."""
 
 import bisect
-import functools
-import re
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,8 +18,6 @@ from stepmark.state.memory.ranges import (
     view_memory,
 )
 from stepmark.state.snapshot.format import Array, Structure
-
-_READ_ONLY_MAPPING = re.compile(rb"^(\w+)-(\w+) r-", re.MULTILINE)
 
 
 class _Existing(NamedTuple):
@@ -78,12 +73,6 @@ class ArrayRestorer:
         for arguments in self._strided_copies:
             copy_elements(*arguments)
 
-    @functools.cached_property
-    def _read_only_bounds(self) -> list[int]:
-        """The start and the end of each read-only mapping, ascending."""
-        mappings = _READ_ONLY_MAPPING.findall(Path("/proc/self/maps").read_bytes())
-        return sorted(int(bound, 16) for bounds in mappings for bound in bounds)
-
     def _find_existing(self, members: dict[int, Array]) -> dict[int, _Existing]:
         """Return the live arrays that can hold the region, or nothing if it needs new memory."""
         existing = {}
@@ -91,8 +80,6 @@ class ArrayRestorer:
             value = self._targets.get(index)
             if value is not None and not node.has_new_memory and (found := describe_array(value)):
                 live, address = found
-                if live.kind != "ndarray" and bisect.bisect(self._read_only_bounds, address) % 2:
-                    continue  # A tensor has no read-only flag, and a write would raise SIGSEGV.
                 if _is_compatible(node, live, is_only_member=len(members) == 1):
                     low, high, dense = get_layout(live)
                     existing[index] = _Existing(
