@@ -14,6 +14,24 @@ These ran on a machine with a load average of 70 to 130 on 32 cores.
 | [The faults on 500 machines](release-fleet-run.md) | 25038f31 | The output equals the model's. |
 | [The main job beside 0.5.0](bug-round-timings.md) | 7959d5e2 | C is higher, L and R are lower. |
 
+The release has later fixes, so these checks were repeated on 40301ef4, at a load average of 60 to 100. The release's source differs from it only by
+[undoing that commit](bugs/read_only_tensor_crashes_restore.md). The fleet run and the timings were not repeated.
+
+| Check | Result |
+|---|---|
+| The 115 scripts | All hold. |
+| 206 scripts against 0.3.0 | 185 hold, and the other 21 are as before. |
+| Jobs that 0.5.0 and bc3e87d5 began | All 28 cases of each |
+| The audit, 10 new seeds from 707,000 | Nine pass. [One](#seed-707006) met a gap in the audit. |
+| 2,000 **simulated** seeds from 707,000,000 | All pass. |
+
+## Seed 707,006
+
+`change_arguments_twice` restarts three of five machines with other arguments, and waits for all commands to exit 1. Here the leader survived, and packed the lost rank
+onto its own machine before any of the three had taken a rank. They stayed spares, so nothing was refused, and the job ran on with the accepted arguments.
+The audit timed out while it held the last step. Its fault was thus never logged as complete, which probably also explains its complaint about an unused local snapshot.
+No check of states, output or checkpoints failed. This is from the logs: the seed was not repeated, and the audit is unchanged.
+
 ## Seed 303,001,950
 
 It ends with `damaged beyond repair`, also on bc3e87d5. A repair had moved one of an object's two fragments. The simulator then wiped both committed holders within 2.5 s,

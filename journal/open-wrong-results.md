@@ -25,7 +25,7 @@ Names omit `test_`.
 | Files behind a `TorchLoader` | [Tried](bugs/torch_loader_accepts_changed_data.md): named directories, short arrays and a set-up's files each refused a correct job. Reading beyond the budget delays each launch by minutes. | `change_of_a_file_that_no_variable_names_is_refused`, `change_that_a_launch_does_not_compare_is_refused` |
 | Progress of a `TorchLoader`'s dataset in C or in an `mmap` | [Tried](bugs/dataset_progress_in_c_object.md): recoveries read the whole job again. | `resume_keeps_progress_that_a_dataset_has_in_a_c_library`, `resume_keeps_the_position_of_a_mapping_of_the_dataset` |
 | Another parameter in a module's attribute | [Fixed for numbers, tensors, lengths and optimizers](bugs/reshard_resets_inner_optimizer.md). An outline does not say which parameter a list had, so the change looks like a new partition. | `other_parameter_in_a_list_of_the_same_length_is_named` |
-| Other parameters of an exchanged optimizer in `reshard` | [Not tried](bugs/reshard_misses_exchanged_optimizer.md). The simple fixes refuse exact resizes. | `other_parameter_of_an_exchanged_optimizer_is_named` |
+| A read-only view of a file that steps write | [Not tried](bugs/restore_detaches_read_only_view.md). It was found when a related fix was undone, too late to test another change of every restore. | `read_only_view_of_a_mapped_file_has_later_writes` |
 | Reordered layers | [Tried](bugs/reordered_list_exchanges_values.md). Both orders have the same initial state. | `layers_that_a_changed_index_selects_keep_their_values` |
 | A shard that a child adds, or one at a URL | [Tried](bugs/rewritten_dataset_omits_new_shards.md) for every writer, which ended a healthy job. | `shard_that_a_child_process_of_a_step_adds_is_read_or_refused`, `shard_that_a_step_adds_at_a_url_is_read_or_refused` |
 | A shard that only a spare has | A late machine [may start after the job's end](bugs/spares_files_not_compared.md), and a spare lacks the job's credentials. No bounded probe compares any number of names. | `file_that_only_the_store_of_a_spare_has_is_reported`, `spare_with_fewer_files_is_reported_beyond_the_limit_of_names` |

@@ -188,6 +188,13 @@ These runs had the acceptance, fault, tool and audit tests, about 670. Each ran 
 
 So overload gained no throughput. The process counts differ, so the table does not show the gain of admission alone.
 
+With admission, all 6,920 tests outside the simulation then ran twice on 32 cores, with 24 processes:
+
+| Machine | Time | Failures | Largest share of a timeout that a wait used |
+|---|---|---|---|
+| Beside one tester | 743 s. CI's first run had taken 864 s without admission. | 0 | 38% |
+| Beside the bug scripts, the audit and the sweep, at a load average of 60 to 100 | 1,507 s | 0 | 46% |
+
 | Rejected without a run | Reason |
 |---|---|
 | Repeating a failed test | It hides the product's races. |

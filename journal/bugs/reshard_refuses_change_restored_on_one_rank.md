@@ -17,4 +17,4 @@ but the initial value can be right for some. The second also read the initial op
 The three jobs are exact again. So is the first if one rank is killed in its function, and then stays there for 45 s while the others wait.
 
 **Cost.** If steps have made such a change, a resize has one more collective, and calls each `state_dict` once more for an optimizer.
-A function that restores the change on too few ranks is not noticed, as in 0.5.0. Nor are [other parameters of an exchanged optimizer](reshard_misses_exchanged_optimizer.md).
+A function that restores the change on too few ranks is not noticed, as in 0.5.0. This fix also missed [other parameters of an exchanged optimizer](reshard_misses_exchanged_optimizer.md), which a later one notices.
