@@ -227,3 +227,16 @@ def test_agent_that_never_joins_is_evicted():
     reports = [create_report(0), replace(create_report(1), generation=GENERATION - 1)]
     assert create_detector().diagnose_failure(0, reports, 19) is None
     assert create_detector().diagnose_failure(0, reports, 20).ranks == (1,)
+
+
+def test_tolerated_wait_survives_a_late_report_of_the_slow_rank():
+    history = FailureHistory()
+    history.counts["straggler", STEP] = 1
+    detector = create_detector(history, step_timeout=1)
+    for reports in (
+        [create_report(0, 1.9), create_report(1, 1.9, 0)],
+        [create_report(0, 1.9), create_report(1, 0.01, 0, step=STEP + 1)],
+        [create_report(0, step=STEP + 1), create_report(1, step=STEP + 1)],
+    ):
+        assert not detector.diagnose_failure(2.0, reports, 2.0)
+    assert history.longest_tolerated_wait == 1.9

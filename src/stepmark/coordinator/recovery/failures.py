@@ -276,7 +276,8 @@ class FailureDetector:
                 overdue.append(rank)
         if not repeated_wait:  # A step that stalled again after an eviction has now ended.
             history.record_tolerated_wait(self._repeated_wait)
-        self._repeated_wait = repeated_wait
+        # A peer may report its next, short wait before the slow rank reports its progress.
+        self._repeated_wait = max(self._repeated_wait, repeated_wait) if repeated_wait else 0.0
         self.lagging_ranks, self.suspected_ranks = tuple(lagging), tuple(suspected)
         if not overdue:
             return None
